@@ -6,7 +6,7 @@ Block copies and column merges existed, but a whole node split 55 MB/s for each 
 The guess was that copied blocks are still partly decoded, and that a stored summary for each block would avoid it.
 
 All figures here are from `tools.bench.model split compaction --rows 20000000` or `compaction_benchmark`, in single runs on a machine whose speed varied twofold.
-So a gain is given as a share of the profile where that is more exact. [Performance](../docs/reference/performance.md#splits-and-compactions) has the alternating runs.
+So a gain is given as a share of the profile where that is more exact. [Performance](../docs/reference/performance.md#splits-and-compactions) has the current ones.
 
 ## The limit
 
@@ -56,6 +56,8 @@ In single runs a major compaction of 20 million rows went from 59 to 80 MB/s for
 `MajorCompactionsOfLateWritesStoreWhatTheRulesForRowsGive`; its first version missed the last two.
 
 Two other designs lost on paper. A writer that recognizes the slices of a whole block would still decode its cells, a tenth of the time. Forwarding only past shadows helps only at the bounds of passes, which the model has and daily windows mostly lack.
+
+With all 32 CPUs of another machine busy, single runs gave 61 MB/s, and 101 for a split. That was not run alternately with the earlier 49 and 119.
 
 What remains is the late rows themselves, which are merged and encoded, the blocks at whose start another input also makes an offer, and the same cost for each file as in a split.
 A second profile of a split showed no item above 11%: the outline, the encoding of small runs, and then the kernel's writes, reads and unlinks. It was left as it is.

@@ -14,7 +14,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
   never reads a file that exceeds the rest of its budget.
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
 - On one machine, relief misses 1.10 times the floor. The variants with faults, the shared disk and a backup need new runs, because the last series failed ([relief-timeline](relief-timeline.md#5fd2969)).
-- The `dense` variant takes 7 to 9 times the floor, bound by the CPU. Write amplification at 96% full is 65 on the untuned schema.
+- The `dense` variant takes 5.6 times the floor, bound by the CPU ([many-files](many-files.md#where-dense-spends-its-cores)).
 - Not built: a budget for the outbound link.
 - A standby must be restored again after a gap, and does not follow roles ([replay-and-standby](replay-and-standby.md#what-remains)).
 - The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
@@ -192,10 +192,10 @@ The figures of [fair admission](fair-admission.md) are from three runs on three 
 
 The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md) of the scale model have only single runs.
 
-- **Missed: the speed of `avg`,** at 46 million rows/s for each core, and 1.35 million on the untuned schema ([scans-on-replicas](scans-on-replicas.md)). Its growth with cores, and the latency beside it, were not measured. `average --shards 2` asks for 128 GiB of tmpfs for each node.
-- **Missed: relief on small rows.** From 3 to 4 nodes on a busy machine, `small-rows` took 1.48 times the floor and `dense` 6.8 to 9.0, or 25 to 31 when the host was overloaded; its cores are saturated ([many-files](many-files.md)).
-- **Missed: the speed of splits and major compactions** (119 and 49 MB/s for each core, against 400 and 100), and the write amplification above 95%: 5.6 on `positions` and 65 on the untuned schema ([block-copies](block-copies.md)). Above 95%, each flush with a deletion still starts a major compaction, and any tombstone a flush.
-- A node with 675,000 files stalls during a backup. Its stalls under load were not measured again after the change of the metrics, and its start only on tmpfs.
+- **Missed: the speed of `avg`,** at 39 million rows/s for each core, and 1.0 million on the untuned schema ([scans-on-replicas](scans-on-replicas.md)). Four times the cores gave 1.5 times the speed on a statement of 0.3 s, for a cause that was not profiled. The latency beside it was not measured.
+- **Missed: relief on small rows.** From 3 to 4 nodes, `small-rows` takes 1.13 times the floor and `dense` 5.6. A core cannot receive 3.1 Gbit/s beside its clients; the page cache is half of that cost ([many-files](many-files.md)).
+- **Missed: the speed of splits and major compactions** (101 and 61 MB/s for each core, against 400 and 100; [block-copies](block-copies.md)). The untuned schema has a write amplification of 5.5 at 95.6%, and far more at the write limit ([rewrites-on-full-disks](rewrites-on-full-disks.md)).
+- A node with 675,000 files stalls for up to 4 ms under load, and 33 ms during a restore or a backup. Its backup did not end within the 80 s that its last measurement left. Its start was timed only on tmpfs.
 - There is no full-size baseline with cloud disks. The fill of 1.3 billion rows was generated, but never restored or checked. Disks of 200 MiB refuse the restore as too large.
 - `small-rows` failed its restore on `f53864a`, by the code because that refuses the newer manifest. So that release has no figure.
 - Never run: 4 and 8 shards, and the 30-minute `soak`.

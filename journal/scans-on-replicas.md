@@ -28,7 +28,7 @@ The machine ran other work on all cores, and equal runs differed by up to two ti
 In `scan_benchmark`, one replica went from 35 to 47 million rows/s without segment digests. Prefetching a block's cache lines then took 14% and 38% off the median time in two alternating rounds.
 Compiling `decode_integers()` for AVX-512 gained nothing. Reading ahead only while the first tablet will not fill the page took a paged `GROUP BY` of 50,000 partitions from 4.5-4.9 to 2.3-3.2 CPU seconds.
 
-The [manual](../docs/reference/performance.md#aggregates) has the final figures: 80 times the previous speed on `positions`, and 7 times on the untuned schema, which was not profiled.
+The [manual](../docs/reference/performance.md#aggregates) has the current figures. This change gave 80 times the previous speed on `positions`, and 7 times on the untuned schema, which was not profiled.
 
 ## What went wrong
 
