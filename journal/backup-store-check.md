@@ -22,6 +22,10 @@ are not copied: a first backup took the uploads of its first 30 s for reused one
 **What failed.** MinIO answers the copy of a damaged object with `503 SlowDownRead` and a `Retry-After` that outlasts the call. The first version waited, never came to the download, and
 would have repeated that for ever. The check now gets half of the call's time, and that code counts as unreadable.
 
+The independent check uploaded a large object again, with a wrong byte and its metadata, as a migration of the bucket might. Its new tag matched its new bytes. Metadata is written before the parts,
+so it cannot hold their digest without a second read of each file. Instead the part size is now one that no tool uses, so the tag of another upload never matches, and the object is downloaded.
+That leaves a tool that preserves part sizes, and objects with a KMS key. Both are in the known issues.
+
 ## Repair
 
 Shards release a file as soon as its object exists, so a find lost the capture, and the backup failed if rows had been overwritten. Checking before the release would hold

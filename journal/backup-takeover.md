@@ -15,6 +15,9 @@ A destination copies another replica if the source is slow, and then cannot adop
 It needs one replica in each of three racks, because pins stay in their rack, and the two pins of a file can then never meet on one node.
 The destination takes copies only while they hold under 15% of its disk, so that its moves still fit.
 
+In the simulator the source is free within 3 s of its moves while no upload progresses. The gain in time to relief was not measured. One run of the model with 3 + 3 nodes on six shared cores
+restored every row, and was bounded by its moves, which took 8 s to leave the slow source.
+
 ## One node lost and another full
 
 The full node dropped its pins, although its rack had an empty node: that refused copies because it was receiving moves. Above 92% a copy now goes before moves, and does not wait 3 s.

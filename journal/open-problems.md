@@ -210,7 +210,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - **With a stalled store, the worst second had a write p99 of 160 times the steady one,** and relief took 1.21 times the floor, in one run. An earlier commit had
   7.6 and 1.13. The worst second of `large-tablets` had 43.5 times. The causes are unknown.
 - **With a backup and a slow source, relief takes 4.33 times the floor,** and the write p99 rises 62 times. The destination has another voter's files,
-  so it cannot adopt the slow source's pins. Untried: making that source's capture the spare one.
+  so it cannot adopt the slow source's pins. It now [mirrors the other captures](backup-takeover.md), which was not measured at that size.
 - Twice, an unlimited fill of 9 nodes overshot, and a lagging node reached the write limit before it had caught up. `wait` then timed out.
 - `replace` took 1.10 times its floor in its one run on an idle host, and 1.55 times on a contended one.
 - One scale-out of an earlier commit had a write p99 of 1 s, for an unknown reason.

@@ -48,4 +48,8 @@ and the floor was 2.0 to 2.1 s. Each line is three restores; the versions were n
 | After, with a repair before the backup | 1.18 to 1.23 | 1.6 to 1.8 | 1.00 |
 | After, without one | 2.17 to 2.24 | 5.4 to 5.9 | 1.17 |
 
+**Deferred merges.** The merge bounded the unrepaired case. A replica whose second capture is over a quarter of its size now adopts both, if its node has room for twice its download,
+and a major compaction merges them while the table serves. That moves the CPU time and does not save it. The time is then bounded by the 1.17 to 1.33 copies, so it can still miss 1.25.
+The gain was not measured. `python -m tools.bench.measure_restore` measures both kinds of source at two sizes.
+
 **What stands in the way.** One differing row makes a whole interval of unrepaired files differ, and an import merges only after its downloads. No second size was measured.

@@ -1,4 +1,5 @@
 // A later backup to S3 transfers what has changed, and still finds damaged objects.
+#include "backup/store/s3_store.h"
 #include "tests/backup/backup_cluster.h"
 #include "tests/backup/simulated_s3.h"
 
@@ -15,6 +16,16 @@ class IncrementalBackup : public testing::Test {
     cluster.get_simulation().run_for(5s);
     first_bytes = cluster.expect_complete(cluster.start_backup(location)).total_bytes;
     bucket.uploaded_bytes = bucket.downloaded_bytes = 0;
+  }
+  void take_backup_of_one_large_file() {
+    schema = cluster.create_table("events", 1, 1, make_unsplit_options());
+    for (std::int64_t position = 0; position < 100; ++position) {
+      rows.insert_range(generate_rows(0, 1, 100'000, position));
+    }
+    cluster.write_rows(schema, rows);
+    cluster.flush_all_replicas();
+    cluster.compact_replica(cluster.list_tablets(schema.id).at(0), 0);
+    cluster.expect_complete(cluster.start_backup(location));
   }
   auto list_file_objects() {
     return bucket.objects |
@@ -78,18 +89,23 @@ TEST_F(IncrementalBackup, FindsSilentDamageInOneSmallObject) {
 }
 
 TEST_F(IncrementalBackup, FindsSilentDamageInTheLastPartOfALargeObject) {
-  schema = cluster.create_table("events", 1, 1, make_unsplit_options());
-  for (std::int64_t position = 0; position < 100; ++position) {
-    rows.insert_range(generate_rows(0, 1, 100'000, position));
-  }
-  cluster.write_rows(schema, rows);
-  cluster.flush_all_replicas();
-  cluster.compact_replica(cluster.list_tablets(schema.id).at(0), 0);
-  cluster.expect_complete(cluster.start_backup(location));
+  take_backup_of_one_large_file();
   cluster.expect_complete(cluster.start_backup(location));
   EXPECT_LT(bucket.downloaded_bytes, 100'000);
   EXPECT_EQ(bucket.get_open_upload_count(), 0);
   list_file_objects().front().second.contents.at(9 * mebibyte) ^= 1;
+  expect_restorable_backup();
+}
+
+// As by the migration of a bucket, with the default part size of the AWS tools.
+TEST_F(IncrementalBackup, FindsALargeObjectThatWasUploadedAgainWithItsMetadata) {
+  take_backup_of_one_large_file();
+  auto& [key, object] = list_file_objects().front();
+  object.contents.at(100) ^= 1;
+  S3Store store(
+      bucket,
+      {.bucket = "bucket", .endpoint = std::string(SimulatedS3::endpoint), .part_bytes = 8 * mebibyte});
+  require(cluster.run([&](server::Shard&) { return store.put_whole_object(key, object.contents, {}); }));
   expect_restorable_backup();
 }
 

@@ -1,4 +1,5 @@
 // What the status of a job shows while it waits, and across a change of leader.
+#include "backup/jobs/job_store.h"
 #include "tests/backup/backup_fixture.h"
 #include "tests/backup/simulated_s3.h"
 
@@ -43,17 +44,17 @@ TEST_F(JobMessage, OfAnEarlierLeaderIsRemoved) {
   cluster.hold_everywhere("backup.tables_captured");
   const BackupId backup = cluster.start_backup();
   const std::size_t leader_index = cluster.run_until_held("backup.tables_captured");
-  cluster.release_everywhere("backup.tables_captured");
-  cluster.expect_complete(backup);
-  const BackupId restore = cluster.start_restore();
-  cluster.set_store_down(true);
-  cluster.run_until_job(restore, [](const JobStatus& job) { return job.message.contains("injected"); });
-  cluster.crash_node(leader_index);
-  cluster.set_store_down(false);
+  cluster.get_simulation().run_for(1s);
+  server::Shard& leader = cluster.get_shard(leader_index);
+  JobStore jobs(leader.runtime, leader.catalog->get_store());
+  const auto set_message = [](JobRecord& record) { record.status.message = "waiting: an earlier cause"; };
+  require(
+      cluster.run_on_shard(leader, [&](server::Shard&) { return jobs.update_job(backup, set_message, {}); }));
   cluster.restart_node(leader_index);
-  cluster.hold_everywhere("backup.table_created");
-  cluster.get_simulation().run_for(20s);
-  EXPECT_EQ(cluster.get_job(restore).message, "");
+  cluster.hold_everywhere("backup.tables_captured");
+  cluster.run_until_held("backup.tables_captured");
+  cluster.get_simulation().run_for(1s);
+  EXPECT_EQ(cluster.get_job(backup).message, "");
 }
 
 // Each download takes a second, and half of 256 tablets are restored when the leader restarts.

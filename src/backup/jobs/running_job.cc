@@ -33,12 +33,7 @@ RunningJob::RunningJob(BackupContext& context, JobRecord record, const std::stop
                 .transferred_bytes = record_.status.transferred_bytes},
       published_progress_(progress_),
       driver_scope_(stop),
-      work_scope_(driver_scope_.get_token()) {
-  // So that the first update removes the wait cause of an earlier leader.
-  if (record_.status.message != compose_message(record_, {})) {
-    published_progress_.wait_cause = record_.status.message;
-  }
-}
+      work_scope_(driver_scope_.get_token()) {}
 
 void RunningJob::set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes) {
   progress_.total_bytes = total_bytes;

@@ -13,7 +13,9 @@ struct S3Options {
   std::string prefix;    // Empty, or ends with '/'.
   std::string endpoint;  // Addressed in path style. Empty: AWS.
   AwsCredentials credentials;
-  std::uint64_t part_bytes = 8 * mebibyte;  // S3 requires at least 5 MiB.
+  // S3 requires at least 5 MiB. The entity tag of a multipart object depends on this size, which no other
+  // program uses. So check_unchanged() notices an object that was uploaded again together with its metadata.
+  std::uint64_t part_bytes = (8 * mebibyte) + (12 * kibibyte);
   std::size_t listing_page_size = 1000;
   // The values of x-amz-server-side-encryption and of its key id. Empty: the bucket's default.
   std::string encryption;
