@@ -158,5 +158,20 @@ TEST_F(ExpiryTest, AMajorCompactionFreesDeletedRowsInEveryWindow) {
   EXPECT_TRUE(node.has_consistent_space());
 }
 
+TEST(ExpiryOfLargeRunsTest, LeavesOneFileOfKeysInsteadOfOneForEachFragment) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_rows(replica, 250, 4000, 60);
+  node.flush(replica);
+  node.run_major_compaction(replica);
+  ASSERT_GE(replica->get_file_count(), 8);
+  node.run_for(70s);
+  EXPECT_EQ(replica->get_file_count(), 1);
+  const std::uint64_t compaction_count = node.get_storage().get_statistics().compaction_count;
+  node.run_for(10s);
+  EXPECT_EQ(node.get_storage().get_statistics().compaction_count, compaction_count);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
 }  // namespace
 }  // namespace tabletdb::storage

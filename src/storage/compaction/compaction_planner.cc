@@ -38,6 +38,15 @@ std::int64_t choose_windows_per_run(const std::vector<FileInfo>& files, const Co
   return static_cast<std::int64_t>(std::bit_ceil(static_cast<std::uint64_t>(window_span / run_count) + 1));
 }
 
+// An expiry rewrite has a file for each fragment of its input, however little is left. True if the blocks of
+// such a run are mostly padding, and a rewrite would give one file.
+bool is_shrunken_run(const Run& run, WallSeconds now, const StorageSizes& sizes) {
+  const std::uint64_t content_bytes =
+      std::ranges::fold_left(std::views::transform(run.files, &FileInfo::size_bytes), 0UL, std::plus());
+  return run.files.size() > 1 && 2 * content_bytes < run.size_bytes && content_bytes < sizes.fragment_bytes &&
+         std::ranges::all_of(run.files, [&](const FileInfo& file) { return file.min_expiry_time <= now; });
+}
+
 // The inputs are still live if the sample has shown that a merge would free too little.
 void record_reclaim(const ShardCore& shard, GroupContents& group, const CompactionPlan& plan) {
   CompactionState& state = group.compaction;
@@ -237,6 +246,10 @@ class CompactionPlanner {
     }
     if (std::optional<CompactionPlan> plan = plan_reclaim(runs, criteria.pressure)) {
       return plan;
+    }
+    const auto is_shrunken = [&](const Run& run) { return is_shrunken_run(run, criteria.now, shard_.sizes); };
+    if (const auto run = std::ranges::find_if(runs, is_shrunken); run != runs.end()) {
+      return {{.inputs = {*run}, .is_urgent = is_space_low}};
     }
     // The checksums of format version 1 do not detect a block of another file.
     for (const Run& run : runs) {
