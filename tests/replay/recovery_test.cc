@@ -33,6 +33,21 @@ TEST_F(Recovery, RestoresTheLatestTimeAsSoonAsTheFirstBaseBackupIsComplete) {
   primary.expect_complete(require(start_recovery(primary, std::nullopt, {.target_keyspace = "restored"})).id);
 }
 
+TEST_F(Recovery, FailsAndFreesItsSpaceIfTheReplayedWritesDoNotFit) {
+  for (int count = 0; count < 36; ++count) {
+    primary.write_new_rows(20, 50'000);
+    primary.run_for(500ms);
+  }
+  const WallTime time = pause_primary();
+  primary.run_until_archived();
+  const BackupId restore = require(start_recovery(primary, time, {.target_keyspace = "restored"})).id;
+  const JobStatus status = primary.run_until_job(restore, &JobStatus::is_finished, 2min);
+  EXPECT_EQ(status.state, JobState::failed);
+  EXPECT_THAT(status.message, HasSubstr("do not fit"));
+  primary.run_for(10s);
+  primary.write_new_rows(20, 50'000);
+}
+
 TEST_F(Recovery, HasTheSchemaAndTheRowsOfEachTime) {
   std::map<WallTime, std::map<std::string, Bytes>> dumps;
   for (const auto& statements : keyspace_history | std::views::take(3)) {

@@ -229,11 +229,18 @@ Task<Result<>> replay_to_recovery_point(BackupContext& context, RunningJob& job,
     const ReplayStart start =
         time == point.base_start_time ? ReplayStart::base_backup : ReplayStart::earlier_plan;
     job.set_progress_cause(fmt::format("the replay of the writes after {}", format_wall_time(time)));
+    bool was_disk_full = false;
     CO_RETURN_IF_ERROR(co_await job.retry([&]() -> Task<Result<>> {
       CO_ASSIGN_OR_RETURN(const auto store, context.stores.open_store(scope.location));
       CO_ASSIGN_OR_RETURN(const ReplayPlan plan,
                           co_await plan_complete_replay(*store, point.stream, step, start, stop));
-      co_return co_await dispatch_replay(context, scope, plan, stop);
+      const Result<> result = co_await dispatch_replay(context, scope, plan, stop);
+      // In each attempt, a write has waited for space until its timeout.
+      if (!result && result.error().code == ErrorCode::disk_full && std::exchange(was_disk_full, true)) {
+        co_return make_error(ErrorCode::invalid_argument, "the replayed writes do not fit: {}",
+                             result.error());
+      }
+      co_return result;
     }));
     co_await context.runtime.sync_points.reach("backup.replay_step_applied", stop);
     time = step.end;

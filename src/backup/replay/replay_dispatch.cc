@@ -25,8 +25,11 @@ class ReplayDispatch {
     const auto replay_with_retries = [this](const SegmentInfo& segment) -> Task<Result<>> {
       std::set<NodeId> failed_nodes;
       Retry retry(context_.runtime.random, segment_retry_policy, stop_);
-      co_return co_await retry.run([&] { return send_segment(segment, failed_nodes); },
-                                   [](const Error& error) { return !is_permanent_error(error); });
+      // Another coordinator would find the same replicas full.
+      const auto is_retryable = [](const Error& error) {
+        return !is_permanent_error(error) && error.code != ErrorCode::disk_full;
+      };
+      co_return co_await retry.run([&] { return send_segment(segment, failed_nodes); }, is_retryable);
     };
     co_return co_await for_each_concurrently(
         plan_.segments, shards_.size() * segments_in_flight_for_each_shard, replay_with_retries);

@@ -73,8 +73,9 @@ Task<Result<Acknowledgement>> WriteReplayer::replay_writes(ReplayWritesRequest r
   for (const OutcomePointer& other : other_outcomes) {
     co_await other->ended.wait_until([&] { return other->result.has_value(); });
     if (!*other->result) {
-      co_return make_error(ErrorCode::unavailable, "another copy of a write has failed: {}",
-                           other->result->error());
+      const Error& error = other->result->error();
+      co_return make_error(error.code == ErrorCode::disk_full ? error.code : ErrorCode::unavailable,
+                           "another copy of a write has failed: {}", error);
     }
   }
   co_return Acknowledgement{};
