@@ -200,6 +200,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Fuzz targets](fuzz-targets.md)
 - [An independent check](independent-check.md)
 - [An independent check of digests, scans, restores and transactions](independent-check-digests-scans-restores.md)
+- [An independent check of continuous backup, restores to a time and the standby](independent-check-continuous-backup.md)
 - [What the code assumes of Linux, S3 and the CQL protocol](outside-assumptions.md)
 
 ## Bugs
