@@ -37,3 +37,13 @@ and prefetches the next tablets. The schedule of 393,268 moves has the same hash
 
 On a busy machine that took the first plan from 5.6 s to 1.9 and 2.2 s in single runs (the old planner took 2.7 s once, when the machine was less busy), where later plans took 1.1 to 1.4 s. The profile is now flat, and mostly misses of the cache and the TLB.
 Huge pages (`MIMALLOC_ALLOW_LARGE_OS_PAGES=1`) gave 13 to 32% in one run. They were left off, because they apply to all memory of a node.
+
+## Runs on a VM with 32 cores
+
+All ran at commit e524a8d, on AMD EPYC cores with nothing else in the VM.
+
+- `planner_benchmark --plans 3`, three times on 4 cores: second plans took 613 to 731 ms, and third plans 599 to 773 ms. The script truncated the output and lost the first plan's line, so the target of 1 s is still unchecked.
+- `80-nodes --no-verify`, once, from 60 to 81 nodes: the median link was full after 1.9 s and the last after 4.8 s, which misses the target of 2 s. The scale-out took 16.7 s against a floor of 9.8 s,
+  and disk use went from 88.2% to at most 88.8%. `write_median_ratio` was 8.6. The VM's CPUs waited 1,744 s for their host and ran for 3,087 s, so the run does not separate the product's delay from the host's.
+  The script's timeout of 190 s ended the process after it had printed these figures. No data was read back.
+- `240-nodes --no-verify`, once: the script's timeout of 69 s ended it while it was filling the disks, so there are no figures. Filling and settling take two minutes even for `80-nodes`.

@@ -262,7 +262,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - After a power loss every shard probes every node, and keeps those connections alive for 10 minutes; the run with 1,000 nodes leaves that out. If etcd was
   also restored, they detect it, but each then lists etcd and asks all others for all records, which does not scale ([power-loss-boot](power-loss-boot.md)).
 - The first plan at 1,000 nodes is 2.5 to 2.9 times as fast as when it took 2.0 s, but its target of 1 s was not checked on an idle machine ([control-thread](control-thread.md)).
-- The model's variants `80-nodes` and `240-nodes` have never run to their end at their size, so it is unknown whether moves fill the links within 2 s there. On 4 cores, 54 nodes starved etcd and missed it by far; the variants now reserve CPUs for etcd.
+- In one run of the model's variant `80-nodes`, the last link was full after 4.8 s (median 1.9 s), against a target of 2 s; the cause is unknown. `240-nodes` has never run to its end ([control-thread](control-thread.md)). On 4 cores, 54 nodes starved etcd and missed it by far; the variants now reserve CPUs for etcd.
 
 ## Operations
 
