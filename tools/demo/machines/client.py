@@ -25,6 +25,7 @@ VEHICLE_COUNT = 100_000
 LOAD_MIX = {"zipf_exponent": 0.7, "payload_fraction": 0.002, "read_fraction": 0.05}
 EXPIRING_RATE_FRACTION = 0.005
 VERIFY_CONCURRENCY = 256
+VERIFY_RETRY_COUNT = 20  # The read-back has no rate limit, so slow machines refuse some of its reads.
 PEAK_CONCURRENCY = 4096
 PEAK_SECONDS = 30
 
@@ -146,6 +147,7 @@ class Client:
             keyspace=keyspace,
             threads=len(os.sched_getaffinity(0)),
             concurrency=VERIFY_CONCURRENCY,
+            retries=VERIFY_RETRY_COUNT,
             connections=1,
             routing=True,
             **options,
