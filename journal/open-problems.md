@@ -6,18 +6,17 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 
 ## Most urgent
 
-- **At full size, relief takes 3.4 times the floor** (1.9 for the median node). The CPU throttle still slows new nodes, and slow machines keep files for the backup ([where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way)).
+- **At full size, 197 requests failed at 900,000 writes/s, and relief took 16 times the floor** (1.6 for the median node). The leader keeps 3.3 points until the backup ends, and machines that lose half of their CPU time move, split and free their files
+  minutes late. At 2 million writes/s the machines' tunnels are saturated ([proof-on-positions](proof-on-positions.md#what-stands-in-the-way)).
+- One run of the short fault test under ASan on four cores failed 231 reads: a disk was emptied 3 s after all nodes had lost power, while replicas were unconfirmed. The test does not excuse that case, so it can fail in CI.
 - A restore's downloads are bounded, but still leave a queue of 5 to 14 ms on the link ([link-budget](link-budget.md)).
 - **Priorities cost goodput:** 0.45 beside a backfill and 0.68 beside scans. The 30-minute run at 80% of the sustained peak has not run, nor have the reproduction scripts of load since the last changes of the queue ([fair-admission](fair-admission.md)).
-- **A backup no longer downloads the S3 objects that it reuses,** so it finds less damage.
-- [The last check](independent-check-digests-scans-restores.md) left one bug open. The scrub of S3 objects
-  never reads a file that exceeds the rest of its budget.
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
 - On one machine, relief misses 1.10 times the floor. The variants with faults, the shared disk and a backup need new runs, because the last series failed ([relief-timeline](relief-timeline.md#5fd2969)).
 - The `dense` variant takes 5.6 times the floor, bound by the CPU ([many-files](many-files.md#where-dense-spends-its-cores)).
 - Not built: a budget for the outbound link.
 - A standby must be restored again after a gap, and does not follow roles ([replay-and-standby](replay-and-standby.md#what-remains)).
-- The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
+- The short fault run lacks its 40 runs under ASan. A whole run of CI took 41 minutes on 26 cores, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
 - Read, not run: about 150 reads that wait for tablets without a quorum exhaust a shard's memory for results.
 - The [cost of continuous backup](continuous-backup.md#measurements) at the peak was measured only on a busy machine, where it was over 10% in four of six pairs of runs.
 - The cluster simulator still deletes no backup, and never runs overlapping repairs.
@@ -246,10 +245,9 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 
 ## Scale
 
-- From 60 to 80 machines, relief takes 3.4 times the floor and the p99 rises 1.7 times; [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has the causes. That run had 751,000 writes/s, of a peak of 2.11 million.
+- From 60 to 80 machines, the targets for relief, P4, P5 and P6 are missed, and a node of 60 reaches 27% of the peak of a node of 3 ([proof-on-positions](proof-on-positions.md)).
 - At that size a backup is `preparing` for about 30 s. One that overlapped the start of a scale-out failed; its likely cause is fixed, but that case was not repeated. A backup's leader [still shares a shard](control-thread.md) with client requests.
-- A restore onto 20 nodes took 2.4 times its floor. Its downloads saturate the links, so the leader changes.
-- A fill without a rate limit leaves the slowest node up to 19 points behind.
+- A restore onto 20 nodes took 2.4 times its floor before downloads were bounded. It was not repeated with capped links.
 - Large reads or writes without a rate limit fill capped links, and then time out instead of being refused quickly: 17 reads and up to 22 writes in those runs.
 - **The 30-minute run at 70% of the peak failed,** and was not repeated with the fair queue: at 300,000 writes/s, 0.11% of the writes failed, the first with `Overloaded` ([sustained-writes](sustained-writes.md)).
 - With [tablets of 4 GB](tablet-sizes.md), no split that rewrites its tablet was timed to its end; it would take about 8 minutes. The restore under load grew 15 times for ten times the data,
