@@ -82,7 +82,7 @@ An uncommitted proposal from before the purge horizon is void, because a serial 
   | `paxos_ignore_history` | 0 of 39 | 1 of 38 |
 
 - The real build passed 20 of 20 runs of that scenario, two at a time on four cores: 1,034 histories with 303,195 operations, 178 of them with an unknown outcome.
-- 980 seeds of the simulator have passed since, of three successive builds, at about 6 s of CPU each.
+- 1,000 seeds of the simulator have passed since, of three successive builds, at about 6 s of CPU each.
 - A plain write runs one more test of its plan, and no other new code. Three nodes at RF 3 took 60,000 prepared inserts under `perf`, and `git blame` assigned each sample's innermost line:
   4 of 31,125 samples of user time were on lines of this feature. That does not show an effect on inlining or caches. The builds before and after it were not timed, and Callgrind did not get a node to serve.
 - Four processes of cassandra-migration 2.6.1, with the Java driver 4.17 and its lock enabled, applied each of five steps once. That was one run by hand.
