@@ -84,6 +84,30 @@ TEST_F(LargeBackup, SpoolBoundsItsMemoryAndChargesTheDisk) {
   EXPECT_THAT(get_error_message(read_files(copy)), testing::HasSubstr("leader's disk"));
 }
 
+TEST(LargeBackupOnASmallDisk, SpoolPrefersAnEighthOfTheMemoryToOverHalfAPercentOfTheDisk) {
+  constexpr std::uint64_t memory_bytes = 64 * mebibyte;
+  constexpr std::uint64_t capacity_bytes = 100 * mebibyte;
+  BackupCluster cluster({.node_count = 1,
+                         .shard_count = 1,
+                         .disk_capacity_bytes = capacity_bytes,
+                         .shard_memory_bytes = memory_bytes});
+  const storage::DiskBudget& budget = cluster.get_shard(0).storage->get_budget();
+  const std::uint64_t initial_bytes = budget.get_used_bytes();
+  Spool spool(cluster.get_shard(0).runtime, *cluster.get_shard(0).storage);
+  const auto append_bytes = [&](std::uint64_t byte_count) {
+    for (std::uint64_t offset = 0; offset < byte_count; offset += 64 * kibibyte) {
+      std::ignore = spool.append(Bytes(64 * kibibyte, 'x'));
+      require(cluster.run([&](server::Shard&) { return spool.spill(); }));
+    }
+  };
+  append_bytes(memory_bytes / 8);
+  EXPECT_EQ(budget.get_used_bytes() - initial_bytes, capacity_bytes / 200);
+
+  append_bytes(memory_bytes / 8);
+  EXPECT_LE(spool.get_memory_bytes(), memory_bytes / 8);
+  cluster.run([&](server::Shard&) { return spool.close(); });
+}
+
 TEST_F(LargeBackup, SpoolWithoutADiskUsesAQuarterOfTheMemory) {
   fail_spool_operation("write");
   const BackupManifest manifest = generate_manifest(350);

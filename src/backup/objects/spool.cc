@@ -11,8 +11,12 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::size_t spool_block_bytes = 256 * kibibyte;
-// The shares of the shard's memory: normally, and while the disk is full or fails.
+// The balancer does not move tablets to make up for the spool, so more would delay the leader's relief.
+constexpr std::uint64_t spool_disk_divisor = 200;
+// The shares of the shard's memory: normally, beyond that share of the disk, and while the disk is full or
+// fails.
 constexpr std::uint64_t spool_memory_divisor = 64;
+constexpr std::uint64_t large_spool_memory_divisor = 8;
 constexpr std::uint64_t unwritable_spool_memory_divisor = 4;
 
 std::uint32_t compute_extent_checksum(BytesView bytes) {
@@ -35,7 +39,9 @@ Spool::Extent Spool::append(BytesView bytes) {
 }
 
 bool Spool::has_excess_block() const {
-  return memory_bytes_ > storage_.get_memory_limit_bytes() / spool_memory_divisor &&
+  const bool is_large = file_bytes_ >= storage_.get_budget().get_capacity_bytes() / spool_disk_divisor;
+  const std::uint64_t divisor = is_large ? large_spool_memory_divisor : spool_memory_divisor;
+  return memory_bytes_ > storage_.get_memory_limit_bytes() / divisor &&
          written_block_count_ + 1 < blocks_.size();
 }
 
