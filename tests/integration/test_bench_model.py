@@ -1,8 +1,13 @@
 """The arithmetic of tools.bench.model. No cluster is started."""
 
+import errno
+import shutil
+from pathlib import Path
+
 import pytest
 
 from tools.bench.model.events import compute_reliefs
+from tools.bench.model.fill_cache import save_cache
 from tools.bench.model.latency import Period, compute_latency_figures
 from tools.bench.model.link_monitor import find_full_seconds
 from tools.bench.model.operations import check_average
@@ -66,3 +71,15 @@ def test_link_use_has_one_digit_for_each_second() -> None:
     busy_times = [0, 0, 0.25, 0.75, 1.25, 1.25, 1.25, 1.5]
     samples = [Sample(index / 2, [], [seconds]) for index, seconds in enumerate(busy_times)]
     assert format_link_use(compute_link_use(samples, 0)) == "2#0"
+
+
+def test_a_fill_cache_that_does_not_fit_is_deleted(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def write_partially(source: Path, destination: Path, **options: object) -> None:
+        Path(destination).write_text("part")
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    (tmp_path / "cluster/node0").mkdir(parents=True)
+    (tmp_path / "cluster/node0/data").write_text("rows")
+    monkeypatch.setattr(shutil, "copyfile", write_partially)
+    save_cache(tmp_path / "cluster", tmp_path / "load.state", tmp_path / "cache")
+    assert not (tmp_path / "cache").exists()

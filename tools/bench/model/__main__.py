@@ -35,6 +35,7 @@ from tools.faults.disks import mount_tmpfs
 from tools.faults.isolation import is_isolated, run_isolated
 from tools.support.local_cluster import BINARY, REPOSITORY
 
+MAX_ERROR_LENGTH = 300  # In the summary. The log has the whole traceback.
 # By Variant.event.
 MEASUREMENTS: dict[str, Callable[[Variant, Hardware, Path], Figures]] = {
     "scale-out": measure_scenario,
@@ -89,7 +90,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--fill-cache", type=Path, metavar="DIRECTORY", help="keeps the filled cluster for later runs")
     add("--directory", type=Path, default=REPOSITORY / "build", help="parent of the temporary directory")
     add("--logs", type=Path, metavar="DIRECTORY", help="receives a copy of the nodes' logs")
-    add("--json", type=Path, metavar="FILE", help="receives the figures, one line for each run")
+    add("--json", type=Path, metavar="FILE", help="receives the figures or the error of each run")
     add("--run-index", type=int, help=argparse.SUPPRESS)
     return parser
 
@@ -176,16 +177,16 @@ def measure_variant(variant: Variant, arguments: argparse.Namespace) -> Figures:
                 shutil.copy(log_file, arguments.logs / f"{log_file.parent.name}-{log_file.name}")
 
 
-def run_in_namespaces(run_index: int, parent_directory: Path) -> Figures | None:
-    """Returns None if the run has failed, and has printed why."""
-    with tempfile.TemporaryDirectory(prefix="model-", dir=parent_directory.resolve()) as name:
-        directory, result_file = Path(name, "data"), Path(name, "figures.json")
-        directory.mkdir()
-        options = [f"--directory={directory}", f"--json={result_file}", f"--run-index={run_index}"]
-        if run_isolated("tools.bench.model", [*sys.argv[1:], *options]) != 0:
-            return None
-        figures: Figures = json.loads(result_file.read_text())
-        return figures
+def run_in_namespaces(run_index: int, parent_directory: Path) -> Figures | str:
+    """Returns the error message of a run that has failed."""
+    with (
+        tempfile.TemporaryDirectory(prefix="model-", dir=parent_directory.resolve()) as directory,
+        tempfile.NamedTemporaryFile(dir="/dev/shm") as result_file,  # The run can fill the disk.
+    ):
+        options = [f"--directory={directory}", f"--json={result_file.name}", f"--run-index={run_index}"]
+        exit_code = run_isolated("tools.bench.model", [*sys.argv[1:], *options])
+        result: Figures | str = json.loads(result_file.read() or f'"the run exited with {exit_code}"')
+        return result
 
 
 def main() -> int:
@@ -197,15 +198,19 @@ def main() -> int:
             parser.error(error)
     if is_isolated():
         logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")
-        arguments.json.write_text(json.dumps(measure_variant(runs[arguments.run_index][1], arguments)))
+        try:
+            arguments.json.write_text(json.dumps(measure_variant(runs[arguments.run_index][1], arguments)))
+        except Exception as error:
+            arguments.json.write_text(json.dumps(f"{type(error).__name__}: {error}"[:MAX_ERROR_LENGTH]))
+            raise
         return 0
     raise_on_termination_signals()  # So that the data directory is deleted.
     arguments.directory.mkdir(parents=True, exist_ok=True)
     results, summaries, is_valid = [], [], True
     for index, (label, variant) in enumerate(runs):
         results.append(figures := run_in_namespaces(index, arguments.directory))
-        if figures is None:
-            violations, text = ["error"], ""
+        if isinstance(figures, str):
+            violations, text = ["error"], figures
         else:
             print(f"{label}: {format_figures(figures)}", flush=True)
             violations = [name for name, limit in LIMITS.items() if figures.get(name, 0) > limit]

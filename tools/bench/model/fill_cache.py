@@ -22,6 +22,17 @@ def copy_directories(source: Path, destination: Path) -> None:
     os.sync()
 
 
+def save_cache(cluster_directory: Path, state: Path, cache_directory: Path) -> None:
+    """The run does not need the copy. A partial one is deleted, because it can leave the disk full."""
+    shutil.rmtree(cache_directory, ignore_errors=True)  # An interrupted copy has no state file.
+    try:
+        copy_directories(cluster_directory, cache_directory)
+        shutil.copy(state, cache_directory)
+    except OSError as error:
+        shutil.rmtree(cache_directory, ignore_errors=True)
+        logging.warning("cannot keep the fill in %s: %.300s", cache_directory, error)
+
+
 def start_filled_cluster(
     cluster: ModelCluster, racks: list[int], load: ModelLoad, fraction: float, cache_directory: Path | None
 ) -> None:
@@ -37,9 +48,7 @@ def start_filled_cluster(
     load.fill_disks(cluster, fraction)
     if cache_directory and not (cache_directory / load.state.name).exists():
         logging.info("copying the data to %s", cache_directory)
-        shutil.rmtree(cache_directory, ignore_errors=True)  # An interrupted copy has no state file.
         with cluster.stop_temporarily():
-            copy_directories(cluster.directory, cache_directory)
-        shutil.copy(load.state, cache_directory)
+            save_cache(cluster.directory, load.state, cache_directory)
         cluster.wait_for_nodes()
         load.fill_disks(cluster, fraction)
