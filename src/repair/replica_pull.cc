@@ -257,8 +257,7 @@ Task<Result<Acknowledgement>> import_write(const coordinator::RequestContext& co
   const PullPageRequest page{.tablet = std::move(request.tablet), .destination_slot = request.slot};
   const DifferenceWriter writer{context, replicas, page, call, request.partition.size() - 1};
   CO_ASSIGN_OR_RETURN(const replica::ReplicaPointer replica, co_await writer.find_replica(token));
-  // No coordinator tracks the replicas that miss it.
-  replicas.get_recent_writes().add_abandoned_timestamps(get_timestamp_range(partition));
+  replicas.get_recent_writes().record_writes(call.caller, request.progress, get_timestamp_range(partition));
   storage::PartitionImport import{std::make_unique<SingleChunkStream>(std::move(partition)),
                                   storage::SpacePriority::write, page.tablet.version,
                                   [&] { return writer.admit_files(replica, token); }, call.stop};

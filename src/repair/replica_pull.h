@@ -40,6 +40,7 @@ struct ImportWriteRequest {
   topology::TabletRecord tablet;
   std::size_t slot = 0;
   Bytes partition;  // encode(Partition)
+  messages::WriteProgress progress;
 };
 
 // Runs on the shard of the replica.

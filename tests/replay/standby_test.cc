@@ -330,6 +330,32 @@ TEST_F(SmallStandby, ReplaysAWriteThatExceedsItsCommitLog) {
   expect_lossless_promotion();
 }
 
+class StandbyWithSmallDisks : public Standby {
+ protected:
+  StandbyWithSmallDisks() : Standby(1, 3, 256 * mebibyte) {}
+};
+
+TEST_F(StandbyWithSmallDisks, AReplicaThatMissesAWriteAsAFileCatchesUp) {
+  start_standby();
+  second.stop_node(2);
+  primary.write_new_rows(1, second.get_shard(0).storage->get_max_write_bytes() + 1);
+  wait_for_replay();
+  second.restart_node(2);
+  second.get_simulation().run_for(15s);
+  const TableSchema table = second.get_shard(0).view.get_snapshot()->find_table("test_rf3", "events")->schema;
+  const Token token = test::make_partition_key(0).token;
+  const topology::TabletPointer tablet =
+      second.get_shard(0).view.get_snapshot()->find_tablet(table.id, token);
+  for (const topology::ReplicaLocation& location : tablet->replicas) {
+    const auto replica = second.get_shard(location).storage->find_replica(location.incarnation, token);
+    ASSERT_NE(replica, nullptr);
+    const ReadCommand command{.table = table.id, .first_token = token, .last_token = token};
+    const ReadResult result = require(second.run_on_shard(
+        second.get_shard(location), [&](server::Shard&) { return replica->read(command); }));
+    EXPECT_EQ(result.partitions.size(), 1) << "node " << second.get_node_index(location.node);
+  }
+}
+
 class StandbyWithFaults : public Standby, public testing::WithParamInterface<std::uint64_t> {
  protected:
   StandbyWithFaults() : Standby(GetParam(), 4) {}

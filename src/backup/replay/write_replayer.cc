@@ -43,27 +43,42 @@ bool is_partition_selected(const RowSelection& rows, const PartitionKeyCodec& co
                                  : std::ranges::binary_search(rows.partitions, key);
 }
 
-// The source can have had larger commit logs.
-Task<Result<>> import_large_write(const coordinator::RequestContext& context,
+// The source can have had larger commit logs. The replicas that miss the write catch up as after any other.
+Task<Result<>> import_large_write(coordinator::Coordinator& coordinator,
                                   const coordinator::Mutation& mutation, std::stop_token stop) {
+  const coordinator::RequestContext& context = coordinator.get_context();
   const auto quorum =
       try_plan_quorum(context, mutation.table->id, mutation.partition.key.token, Consistency::quorum);
   if (!quorum) {
     co_return make_error(ErrorCode::unavailable, "no quorum of the replicas of a large write responds");
   }
-  repair::ImportWriteRequest request{.tablet = *quorum->tablet, .partition = encode(mutation.partition)};
-  std::uint32_t imported_count = 0;
+  const topology::TabletRecord& tablet = *quorum->tablet;
+  repair::ImportWriteRequest request{.tablet = tablet, .partition = encode(mutation.partition)};
+  coordinator::MissedWrites& missed_writes = coordinator.get_missed_writes();
+  const std::uint64_t interval = missed_writes.begin_write();
+  std::bitset<topology::max_replication_factor> imported_slots;
   Error last_error;
-  for (const std::size_t slot : list_responsive_voters(context, request.tablet)) {
+  for (const std::size_t slot : list_responsive_voters(context, tablet)) {
     request.slot = slot;
-    CO_ASSIGN_OR_RETURN(const ShardAddress address, context.find_address(request.tablet.replicas[slot]));
-    const rpc::CallOptions options{replayed_write_timeout, rpc::Channel::bulk, stop};
-    if (const auto response = co_await context.rpc.call(address, request, options); response) {
-      ++imported_count;
-    } else {
-      last_error = response.error();
+    request.progress = missed_writes.get_progress(tablet.replicas[slot].node);
+    const Result<ShardAddress> address = context.find_address(tablet.replicas[slot]);
+    Result<Acknowledgement> response =
+        address.transform([](const ShardAddress&) { return Acknowledgement(); });
+    if (address) {
+      const rpc::CallOptions options{replayed_write_timeout, rpc::Channel::bulk, stop};
+      response = co_await context.rpc.call(*address, request, options);
+    }
+    imported_slots[slot] = response.has_value();
+    last_error = response.error_or(last_error);
+  }
+  const std::size_t imported_count = imported_slots.count();
+  for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
+    if (!imported_slots[slot]) {
+      missed_writes.add(tablet, slot, mutation.partition.key.token, get_timestamp_range(mutation.partition),
+                        imported_count, mutation.partition.rows.size());
     }
   }
+  missed_writes.end_write(interval);
   if (imported_count < quorum->required_count) {
     co_return make_error(last_error.code == ErrorCode::disk_full ? last_error.code : ErrorCode::unavailable,
                          "only {} replicas have imported a write of {} bytes: {}", imported_count,
@@ -205,7 +220,7 @@ Task<Result<>> WriteReplayer::try_write(const coordinator::Mutation& mutation, c
   if (result.error().error.code == ErrorCode::invalid_argument &&
       context_.runtime.version_gate.is_active(5) &&
       !check_write_size(requests, table, mutation.partition, Consistency::quorum)) {
-    co_return co_await import_large_write(requests, mutation, stop);
+    co_return co_await import_large_write(context_.coordinator, mutation, stop);
   }
   co_return std::unexpected(std::move(result).error().error);
 }
