@@ -9,6 +9,8 @@ such as its own superuser. The salted password hash tells a copied role from one
 
 An independent check found that two roles without a password counted as copies, so the primary made the members of a standby's own role superusers (CS2). Such a role now only loses rights.
 
-**Remains.** A role whose password was changed on both clusters is no copy any more, and survives its drop with `LOGIN` and `SUPERUSER` (CS3). A new role is not created, and changes from before the upgrade are not applied. `restore --roles` from an old backup still gives a role its old grants.
+The hash alone [lost track of a copy](copied-role-outlives-its-drop.md) whose password was changed on both clusters.
+
+**Remains.** A new role is not created, and changes from before the upgrade are not applied. `restore --roles` from an old backup still gives a role its old grants.
 
 **Tests:** `Standby.FollowsTheChangesOfTheRolesThatItHas`, `GivesNoRightToARoleWithoutAPassword`.

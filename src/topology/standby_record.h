@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.h"
@@ -37,6 +38,8 @@ struct StandbyRecord {
   std::string message;             // Why the replay waits or has stopped.
   bool accepts_data_loss = false;  // The promotion needs no evidence that the replay is complete.
   PrimaryHorizons purge_horizons;  // From before replayed_time.
+  // The roles with these creation versions are copies of the primary's.
+  std::set<std::uint64_t> copied_role_versions;
 
   friend bool operator==(const StandbyRecord&, const StandbyRecord&) = default;
 };

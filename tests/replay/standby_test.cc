@@ -239,18 +239,22 @@ TEST_F(Standby, FollowsTheChangesOfTheRolesThatItHas) {
     return second.list_serving_shards().front()->view.get_snapshot()->get_cluster().roles;
   };
   topology::RoleMap roles{
-      {"admin", {.password_hash = "primary", .can_login = true, .permissions = {{table, 8}}}},
+      {"admin",
+       {.creation_version = 1, .password_hash = "primary", .can_login = true, .permissions = {{table, 8}}}},
       {"application",
        {.password_hash = "old",
         .can_login = true,
         .is_superuser = true,
         .granted_roles = {"group"},
         .permissions = {{table, 8 | 16}}}},
-      {"group", {.permissions = {{table, 4}}}}};
+      {"group", {.creation_version = 2, .permissions = {{table, 4}}}}};
   set_roles(primary, roles);
   start_standby();
   roles["admin"].password_hash = "standby";
-  roles["local"] = {.password_hash = "local", .granted_roles = {"group"}, .permissions = {{table, 8}}};
+  roles["local"] = {.creation_version = 3,
+                    .password_hash = "local",
+                    .granted_roles = {"group"},
+                    .permissions = {{table, 8}}};
   set_roles(second, roles);
   wait_for_replay();
   EXPECT_EQ(get_roles(), roles);
@@ -259,10 +263,65 @@ TEST_F(Standby, FollowsTheChangesOfTheRolesThatItHas) {
       .password_hash = "new", .can_login = true, .permissions = {{table, 8 | 2}}};
   set_roles(primary, {{"application", application}});
   wait_for_replay();
-  EXPECT_EQ(get_roles(), (topology::RoleMap{{"admin", {.password_hash = "standby", .can_login = true}},
-                                            {"application", application},
-                                            {"group", {}},
-                                            {"local", roles["local"]}}));
+  EXPECT_EQ(
+      get_roles(),
+      (topology::RoleMap{{"admin", {.creation_version = 1, .password_hash = "standby", .can_login = true}},
+                         {"application", application},
+                         {"group", {.creation_version = 2}},
+                         {"local", roles["local"]}}));
+}
+
+class StandbyRoles : public Standby {
+ protected:
+  void copy_roles(const topology::RoleMap& roles) {
+    primary.update_cluster([&](topology::ClusterRecord& record) { record.roles = roles; });
+    start_standby();
+    second.expect_complete(require(start_recovery(second, std::nullopt, {.includes_roles = true})).id);
+    ASSERT_EQ(get_roles().size(), roles.size());
+  }
+  static void set_password(BackupCluster& cluster, const std::string& role, const std::string& hash) {
+    cluster.update_cluster(
+        [&](topology::ClusterRecord& record) { record.roles.at(role).password_hash = hash; });
+  }
+  void drop_on_primary(const std::string& role) {
+    primary.update_cluster([&](topology::ClusterRecord& record) { record.roles.erase(role); });
+    wait_for_replay();
+  }
+  topology::RoleMap get_roles() { return second.get_shard(0).view.get_snapshot()->get_cluster().roles; }
+
+  const topology::RoleRecord superuser{.password_hash = "first", .can_login = true, .is_superuser = true};
+};
+
+TEST_F(StandbyRoles, ACopyWhosePasswordWasChangedOnTheStandbyFollowsThePrimary) {
+  copy_roles({{"employee", superuser}});
+  set_password(second, "employee", "standby");
+  wait_for_replay();
+  EXPECT_EQ(get_roles().at("employee").password_hash, "standby");
+  set_password(primary, "employee", "primary");
+  wait_for_replay();
+  EXPECT_EQ(get_roles().at("employee").password_hash, "primary");
+  set_password(second, "employee", "standby");
+  drop_on_primary("employee");
+  EXPECT_FALSE(get_roles().contains("employee"));
+}
+
+TEST_F(StandbyRoles, ACopyWithoutAPasswordIsDropped) {
+  copy_roles({{"group", {}}});
+  drop_on_primary("group");
+  EXPECT_FALSE(get_roles().contains("group"));
+}
+
+// An earlier release has recorded no copy.
+TEST_F(StandbyRoles, ARoleThatWasRestoredTogetherWithACopyIsOne) {
+  const topology::RoleMap roles{{"application", {.password_hash = "unchanged"}}, {"employee", superuser}};
+  primary.update_cluster([&](topology::ClusterRecord& record) { record.roles = roles; });
+  start_standby();
+  second.update_cluster([&](topology::ClusterRecord& record) {
+    record.roles = roles;
+    record.roles.at("employee").password_hash = "standby";
+  });
+  drop_on_primary("employee");
+  EXPECT_FALSE(get_roles().contains("employee"));
 }
 
 TEST_F(Standby, GivesNoRightToARoleWithoutAPassword) {

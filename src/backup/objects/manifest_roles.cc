@@ -105,6 +105,21 @@ void apply_grants(topology::RoleMap& roles, const std::string& name, topology::R
   }
 }
 
+// Only a restore creates several roles in one version. The salt makes a hash unique to a role and its copies.
+std::set<std::uint64_t> find_copied_role_versions(const topology::ClusterRecord& cluster,
+                                                  const topology::RoleMap& primary_roles) {
+  std::set<std::uint64_t> versions;
+  for (const auto& [name, role] : cluster.roles) {
+    const auto source = primary_roles.find(name);
+    if (cluster.standby->copied_role_versions.contains(role.creation_version) ||
+        (source != primary_roles.end() && !role.password_hash.empty() &&
+         role.password_hash == source->second.password_hash)) {
+      versions.insert(role.creation_version);
+    }
+  }
+  return versions;
+}
+
 }  // namespace
 
 void keep_only_grants(BackupManifest& manifest, bool includes_keyspaces) {
@@ -171,7 +186,8 @@ void add_restored_roles(topology::ClusterRecord& cluster, const BackupManifest& 
 }
 
 void follow_role_changes(topology::ClusterRecord& cluster, const topology::RoleMap& previous_roles,
-                         const topology::RoleMap& current_roles) {
+                         const topology::RoleMap& current_roles, bool records_copies) {
+  std::set<std::uint64_t> copied_versions = find_copied_role_versions(cluster, previous_roles);
   for (const auto& [name, previous] : previous_roles) {
     const auto role = cluster.roles.find(name);
     if (role == cluster.roles.end()) {
@@ -180,11 +196,9 @@ void follow_role_changes(topology::ClusterRecord& cluster, const topology::RoleM
     const auto current = current_roles.find(name);
     const bool is_dropped = current == current_roles.end();
     apply_revocations(role->second, previous, is_dropped ? topology::RoleRecord() : current->second);
-    if (role->second.password_hash != previous.password_hash) {
-      continue;
-    }
-    if (previous.password_hash.empty()) {
-      if (previous.is_superuser && (is_dropped || !current->second.is_superuser)) {
+    if (!copied_versions.contains(role->second.creation_version)) {
+      if (role->second.password_hash.empty() && previous.password_hash.empty() && previous.is_superuser &&
+          (is_dropped || !current->second.is_superuser)) {
         role->second.is_superuser = false;
       }
       continue;
@@ -196,16 +210,23 @@ void follow_role_changes(topology::ClusterRecord& cluster, const topology::RoleM
       }
       continue;
     }
-    role->second.password_hash = current->second.password_hash;
+    const bool is_recreated = current->second.creation_version != previous.creation_version;
+    if (is_recreated || current->second.password_hash != previous.password_hash) {
+      role->second.password_hash = current->second.password_hash;
+    }
     for (const auto option : {&topology::RoleRecord::can_login, &topology::RoleRecord::is_superuser}) {
       if (current->second.*option != previous.*option) {
         role->second.*option = current->second.*option;
       }
     }
-    if (current->second.creation_version != previous.creation_version) {
+    if (is_recreated) {
       role->second.creation_version = cluster.version;
+      copied_versions.insert(cluster.version);
     }
     apply_grants(cluster.roles, name, previous, current->second);
+  }
+  if (records_copies) {
+    cluster.standby->copied_role_versions = std::move(copied_versions);
   }
 }
 

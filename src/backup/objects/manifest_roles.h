@@ -26,11 +26,12 @@ void rename_grants(topology::RoleMap& roles, const std::string& keyspace, const 
 // An existing role keeps its password and options.
 void add_restored_roles(topology::ClusterRecord& cluster, const BackupManifest& manifest);
 
-// Applies to the roles of a standby how its primary has changed those of the same names. A role with the
-// primary's password hash is a copy, and follows every change. Any other one only loses grants and
-// memberships. Nothing shows whether a role without a password is a copy, so it only loses those and
-// SUPERUSER.
+// Applies to the roles of a standby how its primary has changed those of the same names. A copy follows every
+// change. It is a role that the standby has restored from the primary's location, that has had the primary's
+// password hash, or that was created together with such a role. Any other one only loses grants and
+// memberships, and SUPERUSER if it has no password on either cluster. If `records_copies`, which needs format
+// version 5, the record of the standby keeps which roles are copies. REQUIRES: cluster.standby is set.
 void follow_role_changes(topology::ClusterRecord& cluster, const topology::RoleMap& previous_roles,
-                         const topology::RoleMap& current_roles);
+                         const topology::RoleMap& current_roles, bool records_copies);
 
 }  // namespace tabletdb::backup

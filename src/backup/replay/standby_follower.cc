@@ -91,9 +91,11 @@ class StandbyFollower {
       }
       if (next.replayed_time != standby_.replayed_time) {
         follow_role_changes(cluster, primary_roles_.at(*standby_.replayed_time),
-                            primary_roles_.at(*next.replayed_time));
+                            primary_roles_.at(*next.replayed_time),
+                            context_.runtime.version_gate.is_active(5));
       }
       const StandbyRecord stored = std::exchange(*cluster.standby, next);
+      cluster.standby->copied_role_versions = stored.copied_role_versions;
       // The next step decides on a promotion that has begun or changed during this one.
       if (stored.state != standby_.state || stored.accepts_data_loss != standby_.accepts_data_loss) {
         cluster.standby->state = stored.state;

@@ -197,6 +197,10 @@ Task<Result<>> RestoreDriver::restore_roles() {
   }
   const auto add_roles = [&](topology::ClusterRecord& cluster) -> Result<> {
     add_restored_roles(cluster, manifest);
+    if (cluster.is_standby() && cluster.standby->location == job_.get_record().status.location &&
+        context_.runtime.version_gate.is_active(5)) {
+      cluster.standby->copied_role_versions.insert(cluster.version);
+    }
     return {};
   };
   co_return co_await context_.catalog.update_cluster(add_roles, stop_);
