@@ -7,7 +7,7 @@
 **Fix.** A damaged or missing segment counts as a hole of its node. The leader reads the other nodes' segments within 10 s of it, and skips it if the nodes with damage or holes are fewer than the smallest quorum.
 Skipping without that check would lose the writes that only a crashed node shared with it. `backup verify` of a base backup replays the stream into no table, which reads every segment on all shards.
 
-**Remains.** A checkpoint and a schema have one copy. A failed verification does not start a base backup by itself.
+**Remains.** A checkpoint and a schema had [one copy](lost-checkpoint.md). A failed verification does not start a base backup by itself.
 
 **Tests:** `Recovery.UsesTheOtherCopiesOfADamagedSegment`; `FailsAndDropsItsTablesIfASegmentIsCorrupt` now damages the copies of two nodes, and expects the verification to fail too.
 **Cost:** the verification of a base backup takes as long as the download of its part of the stream.

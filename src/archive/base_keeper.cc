@@ -18,6 +18,8 @@ constexpr Duration update_interval = 1min;
 constexpr auto update_timeout = 2min;
 constexpr Duration start_retry_delay = 1min;
 constexpr Duration start_timeout = 1min;
+// Of the checkpoints that one update lists.
+constexpr auto max_listed_duration = 1h;
 constexpr std::size_t deletion_concurrency = 32;
 // An arrival time is an upper bound, so it can be later than the end of its segment.
 constexpr auto max_clock_uncertainty = 1min;
@@ -60,7 +62,7 @@ bool is_base_job(const JobRecord& job, const StreamSettings& settings) {
 BaseKeeper::BaseKeeper(const ArchiveContext& context)
     : context_(context), jobs_(context.runtime, context.catalog.get_store()) {}
 
-Task<Result<WallTime>> BaseKeeper::ensure_base_backup(WallTime complete_since, std::stop_token stop) {
+Task<Result<WallTime>> BaseKeeper::ensure_base_backup(TimeInterval complete_interval, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const std::vector<JobRecord> jobs, co_await jobs_.list_jobs(stop));
   std::set<BackupId> finished_jobs;
   for (const JobRecord& job : jobs) {
@@ -69,8 +71,10 @@ Task<Result<WallTime>> BaseKeeper::ensure_base_backup(WallTime complete_since, s
     }
   }
   if (finished_jobs != finished_jobs_ || context_.get_time() >= next_update_time_) {
-    const auto update = [&](ObjectStore& store, std::stop_token store_stop) {
-      return update_base_backups(jobs, complete_since, store, store_stop);
+    const auto update = [&](ObjectStore& store, std::stop_token store_stop) -> Task<Result<>> {
+      const Result<> updated = co_await update_base_backups(jobs, complete_interval.start, store, store_stop);
+      CO_RETURN_IF_ERROR(co_await find_lost_checkpoints(complete_interval, store, store_stop));
+      co_return updated;
     };
     has_current_bases_ = false;
     const Result<> result = co_await context_.use_store(update, stop, update_timeout);
@@ -78,20 +82,15 @@ Task<Result<WallTime>> BaseKeeper::ensure_base_backup(WallTime complete_since, s
       co_return make_error(ErrorCode::unavailable, "cannot list the base backups: {}", result.error());
     }
     if (!result) {
-      context_.runtime.logger.warn("continuous backup: cannot delete all old segments: {}", result.error());
+      context_.runtime.logger.warn("continuous backup: cannot check or delete its older objects: {}",
+                                   result.error());
     }
     finished_jobs_ = std::move(finished_jobs);
     next_update_time_ = context_.get_time() + update_interval;
   }
-  std::optional<WallTime> earliest_time;
-  for (const BaseBackup& base : base_backups_) {
-    if (base.start_time >= complete_since) {
-      earliest_time = std::min(earliest_time.value_or(base.end_time), base.end_time);
-    }
-  }
-  if (earliest_time) {
+  if (const BaseBackup* base = find_oldest_base(complete_interval.start)) {
     next_start_time_ = TimePoint::min();
-    co_return *earliest_time;
+    co_return base->end_time;
   }
   for (const JobRecord& job : jobs) {
     if (is_base_job(job, context_.settings) && !job.is_finished()) {
@@ -105,6 +104,32 @@ Task<Result<WallTime>> BaseKeeper::ensure_base_backup(WallTime complete_since, s
     co_await start_base_backup(stop);
   }
   co_return make_error(ErrorCode::not_found, "{}", start_message_);
+}
+
+const BaseBackup* BaseKeeper::find_oldest_base(WallTime complete_since) const {
+  auto bases = base_backups_ | std::views::filter([&](const BaseBackup& base) {
+                 return base.start_time >= std::max(complete_since, loss_end_time_);
+               });
+  return bases.empty() ? nullptr : &*std::ranges::min_element(bases, {}, &BaseBackup::end_time);
+}
+
+Task<Result<>> BaseKeeper::find_lost_checkpoints(TimeInterval complete_interval, ObjectStore& store,
+                                                 std::stop_token stop) {
+  const BaseBackup* base = has_current_bases_ ? find_oldest_base(complete_interval.start) : nullptr;
+  if (base == nullptr) {
+    co_return {};
+  }
+  const WallTime start = std::max(base->start_time, listed_until_);
+  const TimeInterval interval{start, std::min(complete_interval.end, start + max_listed_duration)};
+  CO_ASSIGN_OR_RETURN(const auto names,
+                      co_await list_checkpoints_around(store, context_.settings.id, interval, stop));
+  listed_until_ = interval.end < complete_interval.end ? interval.end : WallTime();
+  if (const std::vector<TimeInterval> lost = find_lost_intervals(names, interval); !lost.empty()) {
+    context_.runtime.logger.warn(
+        "continuous backup has a gap, because the store has lost checkpoints; a new base backup follows");
+    loss_end_time_ = lost.back().end;
+  }
+  co_return {};
 }
 
 Task<> BaseKeeper::start_base_backup(std::stop_token stop) {
@@ -128,6 +153,14 @@ Task<> BaseKeeper::start_base_backup(std::stop_token stop) {
 Task<Result<>> BaseKeeper::update_base_backups(const std::vector<JobRecord>& jobs, WallTime complete_since,
                                                ObjectStore& store, std::stop_token stop) {
   const StreamId stream = context_.settings.id;
+  // No reader finds the stream without this object.
+  CO_ASSIGN_OR_RETURN(const auto streams, co_await list_streams(store, stop, backup::DamagedEntries::skip));
+  if (!std::ranges::contains(streams, stream, &backup::StreamInfo::id)) {
+    const backup::StreamInfo info{stream, context_.get_topology()->get_cluster().id,
+                                  context_.settings.start_time};
+    CO_RETURN_IF_ERROR(co_await write_archive_object(
+        store, fmt::format("{}/{}", backup::streams_directory, stream), info, stop));
+  }
   // Before the catalog, so that a backup that the catalog lacks has been deleted.
   CO_ASSIGN_OR_RETURN(std::vector<BaseBackup> bases, co_await list_base_backups(store, stream, stop));
   CO_ASSIGN_OR_RETURN(const backup::BackupCatalog catalog, co_await read_catalog(store, stop));

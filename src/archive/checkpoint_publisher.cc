@@ -319,8 +319,7 @@ Task<Result<>> CheckpointPublisher::read_checkpoints(backup::ObjectStore& store,
     if (known_checkpoints_.contains(name.key)) {
       continue;
     }
-    CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
-                        co_await backup::read_archive_object<Checkpoint>(store, name.key, stop));
+    CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await backup::read_checkpoint(store, name.key, stop));
     known_checkpoints_[name.key] = name.interval.end;
     add_listed_segments(listed_intervals_, checkpoint);
     if (newest_checkpoint_) {
@@ -488,8 +487,11 @@ Task<Result<>> CheckpointPublisher::add_schemas(Checkpoint& checkpoint,
     if (!schemas.empty() && schemas.back().key == key) {
       continue;
     }
-    const auto write_snapshot = [&](backup::ObjectStore& store, std::stop_token store_stop) {
-      return write_compressed_object(store, key, contents, store_stop);
+    const auto write_snapshot = [&](backup::ObjectStore& store,
+                                    std::stop_token store_stop) -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(co_await write_compressed_object(store, key, contents, store_stop));
+      co_return co_await write_compressed_object(store, backup::get_schema_copy_key(key), contents,
+                                                 store_stop);
     };
     CO_RETURN_IF_ERROR(track_store_result(co_await context_.use_store(write_snapshot, stop)));
     add_schema(change.time, key);
@@ -506,14 +508,19 @@ Task<Result<>> CheckpointPublisher::write_checkpoint(Checkpoint checkpoint, std:
     checkpoint.complete_since = end;
   }
   const ClockBounds now = context_.runtime.cluster_clock.get_bounds();
-  const std::string key = get_checkpoint_key(stream, checkpoint, context_.runtime.random(),
+  // A listing returns the copy with the even nonce.
+  const std::string key = get_checkpoint_key(stream, checkpoint, context_.runtime.random() & ~1ULL,
                                              now.is_synchronized ? std::optional(now.upper) : std::nullopt);
   const auto put_checkpoint = [&](backup::ObjectStore& store, std::stop_token store_stop) -> Task<Result<>> {
     if (const backup::Hour hour = backup::get_hour(end); hour != marked_hour_) {
       CO_RETURN_IF_ERROR(co_await write_compressed_object(store, get_hour_key(stream, hour), {}, store_stop));
       marked_hour_ = hour;
     }
-    co_return co_await write_archive_object(store, key, checkpoint, store_stop);
+    const Bytes contents = encode_stored(checkpoint);
+    const std::array keys{key, backup::get_checkpoint_copy_key(key)};
+    co_return co_await for_each_concurrently(keys, keys.size(), [&](const std::string& copy_key) {
+      return write_compressed_object(store, copy_key, contents, store_stop);
+    });
   };
   CO_RETURN_IF_ERROR(track_store_result(co_await context_.use_store(put_checkpoint, std::move(stop))));
   if (is_gap && !is_initial && checkpoint.gap_cause != newest_checkpoint_->gap_cause) {
@@ -553,7 +560,14 @@ Task<> CheckpointPublisher::keep_base_backups(std::stop_token stop) {
       continue;
     }
     const WallTime complete_since = newest_checkpoint_->complete_since;
-    const Result<WallTime> earliest_time = co_await keeper.ensure_base_backup(complete_since, stop);
+    const Result<WallTime> earliest_time =
+        co_await keeper.ensure_base_backup({complete_since, newest_checkpoint_->interval.end}, stop);
+    if (const WallTime loss_end_time = keeper.get_loss_end_time();
+        loss_end_time > progress_.last_gap_end_time.value_or(complete_since)) {
+      progress_.last_gap_end_time = loss_end_time;
+      progress_.last_gap_cause = "the store has lost checkpoints";
+      marked_hour_.reset();  // The loss of that object hides all checkpoints of its hour.
+    }
     base_message_ = earliest_time ? "" : earliest_time.error().message;
     if (earliest_time && complete_since == newest_checkpoint_->complete_since) {
       progress_.earliest_restore_time = *earliest_time;

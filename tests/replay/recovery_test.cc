@@ -272,6 +272,76 @@ TEST_F(Recovery, FailsAndDropsItsTablesIfASegmentIsCorrupt) {
   EXPECT_FALSE(try_statement(second, "SELECT * FROM test_rf3.events"));
 }
 
+class LostObjects : public Recovery {
+ protected:
+  LostObjects() {
+    primary.write_for(10s);
+    const WallTime time = primary.get_wall_time();
+    primary.write_for(10s);
+    primary.run_until_archived();
+    for (const std::string& key : list_keys("/checkpoints-")) {
+      if (parse_checkpoint_key(key).value().interval.contains(time)) {
+        checkpoint_keys.push_back(key);
+      }
+    }
+  }
+
+  std::vector<std::string> list_keys(std::string_view part) {
+    std::vector<std::string> keys;
+    for (const std::string& path : primary.get_store_disk().list_files(test_location)) {
+      if (path.contains(part)) {
+        keys.push_back(path.substr(test_location.size() + 1));
+      }
+    }
+    return keys;
+  }
+  void delete_objects(const std::vector<std::string>& keys) {
+    for (const std::string& key : keys) {
+      primary.use_store([&](ObjectStore& store) { return store.delete_object(key, {}); });
+    }
+  }
+  void expect_complete_restore() {
+    ship_store();
+    second.expect_complete(require(start_recovery(second, std::nullopt)).id);
+    EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+  }
+
+  const BackupId base = primary.list_bases().at(0).id;
+  std::vector<std::string> checkpoint_keys;  // Of one time.
+};
+
+TEST_F(LostObjects, OneMissingCheckpointLosesNoWrite) {
+  delete_objects({checkpoint_keys.at(0)});
+  expect_complete_restore();
+  EXPECT_EQ(second.verify_backup(base).state, JobState::complete);
+}
+
+TEST_F(LostObjects, OneDamagedCheckpointAndSchemaLoseNoWrite) {
+  primary.get_store_disk().flip_bit(test_location + "/" + std::ranges::min(checkpoint_keys), 20);
+  primary.get_store_disk().flip_bit(test_location + "/" + std::ranges::min(list_keys("/schemas/")), 20);
+  expect_complete_restore();
+  EXPECT_EQ(second.verify_backup(base).state, JobState::complete);
+}
+
+TEST_F(LostObjects, BothCopiesOfACheckpointFailTheVerificationAndStartABaseBackup) {
+  delete_objects(checkpoint_keys);
+  const JobStatus verification = primary.verify_backup(base);
+  EXPECT_EQ(verification.state, JobState::failed);
+  EXPECT_THAT(verification.message, HasSubstr("has lost the checkpoints"));
+  primary.run_for(90s);
+  EXPECT_EQ(primary.get_status().progress.last_gap_cause, "the store has lost checkpoints");
+  EXPECT_GT(primary.get_status().progress.earliest_restore_time, primary.start_time);
+  expect_complete_restore();
+}
+
+TEST_F(LostObjects, TheEntriesOfTheStreamAndOfItsHourAreStoredAgain) {
+  delete_objects(list_keys("/hours/"));
+  delete_objects(list_keys("/streams/"));
+  primary.run_for(90s);
+  primary.write_new_rows(10, 100);
+  expect_complete_restore();
+}
+
 TEST_F(Recovery, ContinuesAfterACrashOfTheLeader) {
   for (int step = 0; step < 3; ++step) {
     primary.write_new_rows(200, 100);

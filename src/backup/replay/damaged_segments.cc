@@ -43,8 +43,7 @@ Task<Result<bool>> DamagedSegmentCheck::can_skip_segment(SegmentInfo segment) {
   std::set<std::string> incomplete_nodes{get_segment_node(segment.key)};
   std::uint32_t quorum_size = std::numeric_limits<std::uint32_t>::max();
   for (const CheckpointName& name : names) {
-    CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
-                        co_await read_archive_object<Checkpoint>(store_, name.key, stop_));
+    CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint, co_await read_checkpoint(store_, name.key, stop_));
     quorum_size = std::min(quorum_size, checkpoint.placement.min_quorum_size);
     for (const auto& [node, hole_end_time] : checkpoint.hole_end_times) {
       if (hole_end_time > window.start) {

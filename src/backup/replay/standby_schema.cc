@@ -1,5 +1,6 @@
 #include "backup/replay/standby_schema.h"
 
+#include "backup/stream/stream_reader.h"
 #include "topology/keyspace_datacenter.h"
 #include "topology/placement.h"
 
@@ -163,8 +164,7 @@ class SchemaFollower {
 }  // namespace
 
 Task<Result<SchemaSnapshot>> read_serving_schema(ObjectStore& store, std::string key, std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(SchemaSnapshot schema,
-                      co_await read_archive_object<SchemaSnapshot>(store, std::move(key), std::move(stop)));
+  CO_ASSIGN_OR_RETURN(SchemaSnapshot schema, co_await read_schema(store, std::move(key), std::move(stop)));
   std::erase_if(schema.keyspaces,
                 [](const topology::KeyspaceRecord& keyspace) { return keyspace.is_dropped; });
   // DROP KEYSPACE takes effect before its tables are marked.

@@ -26,7 +26,16 @@ Task<Result<VerifiedPart>> find_verified_part(ObjectStore& store, BackupId backu
     CO_ASSIGN_OR_RETURN(const auto names, co_await list_checkpoints_around(store, stream.id, interval, stop));
     interval.end = std::min(interval.end, names.empty() ? interval.start : names.back().interval.end);
     const std::vector<TimeInterval> gaps = find_gaps(names, interval);
-    co_return VerifiedPart{stream.id, {interval.start, gaps.empty() ? interval.end : gaps.front().start}};
+    const WallTime end = gaps.empty() ? interval.end : gaps.front().start;
+    // No restore from this backup passes a recorded gap, so a later loss does not matter to it.
+    if (const std::vector<TimeInterval> lost = find_lost_intervals(names, interval);
+        !lost.empty() && lost.front().start == end) {
+      co_return make_error(ErrorCode::corruption,
+                           "the files are intact, but the store has lost the checkpoints of the continuous "
+                           "backup from {} to {}, so take a new backup",
+                           format_wall_time(lost.front().start), format_wall_time(lost.front().end));
+    }
+    co_return VerifiedPart{stream.id, {interval.start, end}};
   }
   co_return VerifiedPart{};
 }
@@ -55,7 +64,7 @@ Task<Result<>> verify_stream_after(BackupContext& context, RunningJob& job, Back
                           co_await plan_complete_replay(*store, part.stream, step, start, stop));
       for (const SchemaVersion& schema : plan.schemas) {
         if (schema.key != get_unknown_schema_key(part.stream)) {
-          CO_RETURN_IF_ERROR(co_await read_compressed_object(*store, schema.key, stop));
+          CO_RETURN_IF_ERROR(co_await read_schema(*store, schema.key, stop));
         }
       }
       co_return co_await dispatch_replay(context, scope, plan, part.stream, part.interval.end, stop);

@@ -54,6 +54,16 @@ std::string get_shutdown_key(StreamId stream) { return get_stream_directory(stre
 
 std::string get_disabled_key(StreamId stream) { return get_stream_directory(stream, "stops/disabled"); }
 
+std::string get_schema_copy_key(const std::string& key) { return key + ".copy"; }
+
+std::string get_checkpoint_copy_key(std::string key) {
+  constexpr std::string_view digits = "0123456789abcdef";
+  const std::size_t nonce_start = key.find('-', key.find('-', key.rfind('/')) + 1) + 1;
+  char& digit = key[std::min(key.find_first_of("-.", nonce_start), key.size()) - 1];
+  digit = digits[(digits.find(digit) ^ 1) % digits.size()];
+  return key;
+}
+
 std::string get_hour_key(StreamId stream, Hour hour) {
   return fmt::format("{}/{}", get_stream_directory(stream, "hours"), hour.time_since_epoch().count());
 }

@@ -1,10 +1,11 @@
 // The objects of continuous backup in a backup location. A stream lasts from `enable` to `disable`.
 //   archive/streams/STREAM                                  StreamInfo
 //   archive/STREAM/bases/BACKUP                             BaseBackup
-//   archive/STREAM/schemas/HASH                             SchemaSnapshot
+//   archive/STREAM/schemas/HASH                             SchemaSnapshot; also as HASH.copy
 //   archive/STREAM/hours/HOUR                               precedes the objects of that hour
 //   archive/STREAM/checkpoints-HOUR/END-START-NONCE[-CREATION].STATE
-//                                                           Checkpoint, by the hour of its end
+//                                                           Checkpoint, by the hour of its end; also with
+//                                                           the last bit of NONCE inverted
 //   archive/STREAM/segments-HOUR/END-NODE-SHARD-NONCE       see segment.h
 //   archive/STREAM/stops/NODE-SHARD                         the last report of a shard that has shut down
 //   archive/STREAM/stops/shutdown                           StreamShutdown
@@ -142,6 +143,9 @@ inline constexpr std::string_view streams_directory = "archive/streams";
 [[nodiscard]] std::string get_unknown_schema_key(StreamId stream);
 [[nodiscard]] std::string get_shutdown_key(StreamId stream);
 [[nodiscard]] std::string get_disabled_key(StreamId stream);
+[[nodiscard]] std::string get_schema_copy_key(const std::string& key);
+// Maps the key of either copy to that of the other. REQUIRES: parse_checkpoint_key() accepts `key`.
+[[nodiscard]] std::string get_checkpoint_copy_key(std::string key);
 [[nodiscard]] std::string get_hour_key(StreamId stream, Hour hour);
 [[nodiscard]] std::string get_checkpoint_key(StreamId stream, const Checkpoint& checkpoint,
                                              std::uint64_t nonce,

@@ -37,7 +37,8 @@ Task<Result<std::vector<CheckpointName>>> list_checkpoints_of_hour(ObjectStore& 
                       co_await store.list_objects(get_checkpoint_directory(stream, hour), stop));
   std::vector<CheckpointName> names;
   for (const std::string& key : listing | std::views::keys) {
-    if (std::optional<CheckpointName> name = parse_checkpoint_key(key)) {
+    if (std::optional<CheckpointName> name = parse_checkpoint_key(key);
+        name && (names.empty() || names.back().key != get_checkpoint_copy_key(key))) {
       names.push_back(*std::move(name));
     }
   }
@@ -64,6 +65,17 @@ Task<Result<std::vector<CheckpointName>>> list_checkpoints_once(ObjectStore& sto
     names.append_range(pages | std::views::values | std::views::join | std::views::as_rvalue);
   }
   co_return names;
+}
+
+template <typename T>
+Task<Result<T>> read_either_copy(ObjectStore& store, std::string key, std::string copy_key,
+                                 std::stop_token stop) {
+  Result<T> value = co_await read_archive_object<T>(store, std::move(key), stop);
+  if (value || (value.error().code != ErrorCode::corruption && value.error().code != ErrorCode::not_found)) {
+    co_return value;
+  }
+  Result<T> copy = co_await read_archive_object<T>(store, std::move(copy_key), stop);
+  co_return copy || copy.error().code != ErrorCode::not_found ? std::move(copy) : std::move(value);
 }
 
 // Takes the changes of each checkpoint from the end of the previous one.
@@ -188,6 +200,22 @@ std::vector<TimeInterval> find_gaps(std::span<const CheckpointName> checkpoints,
   return gaps;
 }
 
+std::vector<TimeInterval> find_lost_intervals(std::vector<CheckpointName> checkpoints,
+                                              TimeInterval interval) {
+  for (CheckpointName& name : checkpoints) {
+    name.is_gap = false;
+  }
+  return find_gaps(checkpoints, interval);
+}
+
+Task<Result<Checkpoint>> read_checkpoint(ObjectStore& store, std::string key, std::stop_token stop) {
+  return read_either_copy<Checkpoint>(store, key, get_checkpoint_copy_key(key), std::move(stop));
+}
+
+Task<Result<SchemaSnapshot>> read_schema(ObjectStore& store, std::string key, std::stop_token stop) {
+  return read_either_copy<SchemaSnapshot>(store, key, get_schema_copy_key(key), std::move(stop));
+}
+
 Task<Result<ReplayPlan>> plan_replay(ObjectStore& store, StreamId stream, TimeInterval interval,
                                      ReplayStart start, std::stop_token stop) {
   ReplayPlan plan{.arrival_interval = interval};
@@ -203,13 +231,12 @@ Task<Result<ReplayPlan>> plan_replay(ObjectStore& store, StreamId stream, TimeIn
   std::erase_if(names,
                 [&](const CheckpointName& name) { return !name.interval.overlaps(plan.arrival_interval); });
   std::vector<Checkpoint> checkpoints(names.size());
-  const auto read_checkpoint = [&](std::size_t index) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(checkpoints[index],
-                        co_await read_archive_object<Checkpoint>(store, names[index].key, stop));
+  const auto load_checkpoint = [&](std::size_t index) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(checkpoints[index], co_await read_checkpoint(store, names[index].key, stop));
     co_return {};
   };
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(std::views::iota(0UZ, names.size()),
-                                                    stream_read_concurrency, read_checkpoint));
+                                                    stream_read_concurrency, load_checkpoint));
   std::ranges::stable_sort(checkpoints, {},
                            [](const Checkpoint& checkpoint) { return checkpoint.interval.start; });
   std::set<std::string_view> keys;

@@ -15,7 +15,7 @@ Task<Result<std::vector<BaseBackup>>> list_base_backups(
     ObjectStore& store, StreamId stream, std::stop_token stop,
     DamagedEntries damaged_entries = DamagedEntries::fail);
 Task<Result<std::set<Hour>>> list_hours(ObjectStore& store, StreamId stream, std::stop_token stop);
-// Those that end after `time`, by ascending end.
+// Those that end after `time`, by ascending end. Each has only one of its copies.
 Task<Result<std::vector<CheckpointName>>> list_checkpoints(ObjectStore& store, StreamId stream, WallTime time,
                                                            std::stop_token stop);
 // Those that end after the start of `interval`, up to the first hour that has one beyond its end.
@@ -28,6 +28,14 @@ Task<Result<std::optional<WallTime>>> find_watermark(ObjectStore& store, StreamI
 // The parts of `interval` that no complete checkpoint covers, in ascending order.
 [[nodiscard]] std::vector<TimeInterval> find_gaps(std::span<const CheckpointName> checkpoints,
                                                   TimeInterval interval);
+// The parts of `interval` that no checkpoint covers, not even as a gap. Checkpoints adjoin, so the store has
+// lost those. REQUIRES: a checkpoint has reached the end of `interval`, and a base backup keeps its start.
+[[nodiscard]] std::vector<TimeInterval> find_lost_intervals(std::vector<CheckpointName> checkpoints,
+                                                            TimeInterval interval);
+
+// These two read the other copy if the object is damaged or missing.
+Task<Result<Checkpoint>> read_checkpoint(ObjectStore& store, std::string key, std::stop_token stop);
+Task<Result<SchemaSnapshot>> read_schema(ObjectStore& store, std::string key, std::stop_token stop);
 
 struct ReplayPlan {
   // Unless this is empty, the plan has nothing else. The time after the watermark is a gap too.
