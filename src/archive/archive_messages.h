@@ -72,6 +72,7 @@ struct SchemaObservation {
 // What one shard has stored.
 struct ShardReport {
   static constexpr FormatVersion first_format_version = backup::archive_format_version;
+  static constexpr std::array earlier_field_counts{6, 6, 6, 6};
 
   std::optional<topology::BootId> boot;  // The next process removes it from a stored report.
   // A time up to this one that `covered_intervals` lacks is a hole for good.
@@ -81,6 +82,7 @@ struct ShardReport {
   std::vector<SegmentInfo> segments;
   std::vector<SchemaObservation> observations;  // Of shard 0.
   std::string error;                            // Of the last upload.
+  std::optional<std::uint64_t> log_position;    // DurablePosition::log at the shutdown.
 };
 
 // From the leader to every shard.

@@ -200,7 +200,9 @@ ArchiveService::ArchiveService(Runtime& runtime, const storage::ShardStorage& st
       .boot = process.boot,
       .is_process_start = true,
       .is_new_shard = process.first_new_shard && address.shard >= *process.first_new_shard,
-      .follows_unstored_boot = process.follows_unstored_boot};
+      .follows_unstored_boot = process.follows_unstored_boot,
+      .get_log_position = [&storage] { return storage.get_durable_position().log; },
+      .initial_log_position = storage.get_durable_position().log};
   implementation_ =
       std::make_unique<Implementation>(runtime, replicas, catalog, rpc, std::move(stores), options, election);
   Implementation* service = implementation_.get();

@@ -70,6 +70,9 @@ Task<bool> SegmentShipper::finish() {
                                  sealed_bytes_, report_.error);
     co_return false;
   }
+  if (context_.runtime.version_gate.is_active(5)) {
+    report_.log_position = options_.get_log_position();
+  }
   const Result<> result = co_await write_stop_report(report_, scope.get_token());
   if (!result) {
     context_.runtime.logger.warn("continuous backup: cannot record the shutdown: {}", result.error());
@@ -301,7 +304,11 @@ Task<bool> SegmentShipper::continue_previous_report(std::stop_token stop) {
     }
   }
   follows_report_ = options_.is_new_shard;
-  if (is_next_boot(previous_boot, options_.boot) && !options_.follows_unstored_boot) {
+  // A process with a full disk stores no boot id, and without etcd and the store only its writes show it.
+  const auto previous_position = std::exchange(previous.log_position, std::nullopt);
+  const bool may_lack_writes =
+      previous_position ? previous_position != options_.initial_log_position : options_.follows_unstored_boot;
+  if (is_next_boot(previous_boot, options_.boot) && !may_lack_writes) {
     std::ranges::move(report_.observations, std::back_inserter(previous.observations));
     report_ = std::move(previous);
     report_.boot = options_.boot;

@@ -18,6 +18,8 @@ struct ShipperOptions {
   bool is_process_start = false;
   bool is_new_shard = false;           // No earlier process of the node has served with this shard.
   bool follows_unstored_boot = false;  // See NodeProcess.
+  std::function<std::uint64_t()> get_log_position;  // DurablePosition::log of this shard.
+  std::uint64_t initial_log_position = 0;           // At the start of the process.
 };
 
 class SegmentShipper final : public replica::WriteObserver {

@@ -80,6 +80,16 @@ void expect_gap_after_crash(ArchiveCluster& cluster) {
   EXPECT_FALSE(cluster.plan_replay({time, cluster.run_until_archived()}).gaps.empty());
 }
 
+void start_without_stored_boot(ArchiveCluster& cluster) {
+  cluster.get_disk(0).set_fault_hook([](std::string_view operation, const std::string& path) {
+    return operation == "write" && path.contains("identity")
+               ? make_error(ErrorCode::disk_full, "injected full disk")
+               : Result<>();
+  });
+  cluster.restart_node(0);
+  cluster.get_disk(0).set_fault_hook([](std::string_view, const std::string&) { return Result<>(); });
+}
+
 class StartOnFullDisk : public testing::TestWithParam<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(IsStoreDown, StartOnFullDisk, testing::Bool());
@@ -87,19 +97,26 @@ INSTANTIATE_TEST_SUITE_P(IsStoreDown, StartOnFullDisk, testing::Bool());
 TEST_P(StartOnFullDisk, DoesNotHideTheGapOfACrash) {
   ArchiveCluster cluster({.node_count = 1}, 1);
   cluster.stop_node(0);
-  bool is_full = true;
-  cluster.get_disk(0).set_fault_hook([&](std::string_view operation, const std::string& path) {
-    return is_full && operation == "write" && path.contains("identity")
-               ? make_error(ErrorCode::disk_full, "injected full disk")
-               : Result<>();
-  });
   cluster.set_store_down(GetParam());
-  cluster.restart_node(0);
-  is_full = false;
+  start_without_stored_boot(cluster);
   cluster.run_for(40s);
   cluster.set_store_down(true);
   expect_gap_after_crash(cluster);
-  cluster.get_disk(0).set_fault_hook([](std::string_view, const std::string&) { return Result<>(); });
+}
+
+TEST(ArchiveContinuity, AProcessWithoutDiskSpaceEtcdAndTheStoreDoesNotHideTheGapOfItsCrash) {
+  ArchiveCluster cluster({.node_count = 1}, 1);
+  cluster.stop_node(0);
+  cluster.set_store_down(true);
+  cluster.set_metadata_reachable(0, false);
+  start_without_stored_boot(cluster);
+  const WallTime time = cluster.get_wall_time();
+  cluster.write_new_rows(10, 100);
+  cluster.crash_node(0);
+  cluster.set_store_down(false);
+  cluster.set_metadata_reachable(0, true);
+  cluster.restart_node(0);
+  EXPECT_FALSE(cluster.plan_replay({time, cluster.run_until_archived()}).gaps.empty());
 }
 
 TEST(ArchiveContinuity, ACrashBeforeTheReportIsConsumedIsAGap) {
