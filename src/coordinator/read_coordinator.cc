@@ -7,6 +7,7 @@
 #include "coordinator/partition_repair.h"
 #include "coordinator/reconcile_responses.h"
 #include "coordinator/replica_writes.h"
+#include "coordinator/response_age.h"
 #include "model/dead_data.h"
 #include "runtime/cluster_clock_wait.h"
 #include "topology/read_quorum.h"
@@ -112,6 +113,16 @@ struct ReadCoordinator::Round {
                                     unconfirmed_count, quorum.tablet->range, get_required_count(), cause)};
   }
   [[nodiscard]] bool is_repaired() const { return holding_slots.count() >= quorum.required_count; }
+  // Those on whose copies of the result later reads rely.
+  [[nodiscard]] ReplicaRanking::SlotList list_counted_slots() const {
+    if (!is_repaired()) {
+      return {responding_slots.begin(), responding_slots.end()};
+    }
+    ReplicaRanking::SlotList slots;
+    std::ranges::copy_if(std::views::iota(0UZ, holding_slots.size()), std::back_inserter(slots),
+                         [this](std::size_t slot) { return holding_slots[slot]; });
+    return slots;
+  }
 };
 
 ReadCoordinator::ReadCoordinator(const RequestContext& context)
@@ -152,7 +163,15 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::run_rounds(decltype(&plan_q
       round->snapshot = snapshot;
       round->request.snapshot = snapshot->begin_round(round->quorum.tablet);
     }
+    const TimePoint send_time = clock.get_time();
     Result<ReconciledRead> read = co_await run_round(round);
+    if (const ReplicaRanking::SlotList slots = round->list_counted_slots();
+        read && !are_responses_recent(context_, round->quorum, slots, send_time)) {
+      if (Result<> checked = co_await check_uptimes(context_, round->quorum, slots, send_time, deadline);
+          !checked) {
+        read = std::unexpected(std::move(checked).error());
+      }
+    }
     if (!read && round->has_lost_snapshot) {
       round->snapshot->record_loss();
       co_return round->quorum.make_failure(std::move(read).error(), 0);

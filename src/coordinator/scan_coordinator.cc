@@ -1,6 +1,7 @@
 #include "coordinator/scan_coordinator.h"
 
 #include "coordinator/read_time.h"
+#include "coordinator/response_age.h"
 #include "runtime/task_group.h"
 #include "topology/read_quorum.h"
 
@@ -192,11 +193,16 @@ Task<std::vector<ScanPiece>> ScanCoordinator::scan_prefix(messages::ScanRequest 
 
 Task<Result<std::vector<ScanPiece>>> ScanCoordinator::run_round(Round& round, std::stop_token stop) {
   const bool sums_stored_data = round.request.mode == messages::ScanMode::evaluate_and_sum;
+  const TimePoint send_time = context_.runtime.executor.get_time();
   Task<Result<>> collection =
       sums_stored_data ? collect_stored_digests(round, stop) : collect_responses(round, stop);
   const Result<> collected = co_await collection;
   co_await round.calls.close();
   CO_RETURN_IF_ERROR(collected);
+  if (!are_responses_recent(context_, round.quorum, round.responding_slots, send_time)) {
+    CO_RETURN_IF_ERROR(co_await check_uptimes(context_, round.quorum, round.responding_slots, send_time,
+                                              context_.runtime.executor.get_deadline(scan_call_timeout)));
+  }
   if (sums_stored_data) {
     if (!have_equal_stored_data(round.responses)) {
       co_return std::vector<ScanPiece>();

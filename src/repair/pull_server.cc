@@ -1,5 +1,6 @@
 #include "repair/pull_server.h"
 
+#include "coordinator/response_age.h"
 #include "repair/replica_pull.h"
 
 namespace tabletdb::repair {
@@ -36,6 +37,7 @@ PullServer::PullServer(const coordinator::RequestContext& context, replica::Repl
       std::bind_front(import_write, std::cref(context_), std::ref(replicas_)), SchedulingClass::streaming);
   context.rpc.register_handler<coordinator::PullForReadRequest>(
       std::bind_front(&PullServer::pull_for_read, this));
+  coordinator::register_uptime_handler(context);
 }
 
 void PullServer::start(TaskGroup& tasks) {

@@ -39,6 +39,29 @@ class ReturningNodeTest : public RecoveryFixture {
     run_for(2s);
   }
 
+  // Returns the index of a fourth node, which has no replica and has written the value "old".
+  std::size_t create_cluster_with_coordinator() {
+    cluster_.emplace(ClusterOptions{.seed = GetParam()});
+    table_ = cluster_->create_table("rows", 3, 1);
+    const std::size_t coordinator_index = cluster_->add_node();
+    server::Shard& coordinator = cluster_->get_shard(coordinator_index);
+    require(cluster_->run_on_shard(
+        coordinator, [&](server::Shard& shard) { return write_row(shard, table_, 1, 0, "old"); }));
+    run_for(3s);
+    return coordinator_index;
+  }
+
+  // Gives node 2 `image`, connects it again, and ends the delays of the coordinator at `host`.
+  void roll_back_isolated_node(const DiskImage& image, const std::string& host) {
+    simulation::Simulation& simulation = cluster_->get_simulation();
+    simulation.set_propagation_delay(host, SimulatedCluster::get_host(1), 0s);
+    simulation.set_propagation_delay(SimulatedCluster::get_host(2), host, 0s);
+    cluster_->replace_disk(2, image);
+    cluster_->set_metadata_reachable(2, true);
+    set_nodes_connected(2, 0, true);
+    set_nodes_connected(2, 1, true);
+  }
+
   void hold_sync_point(std::size_t node_index, const std::string& name) {
     for (Runtime* runtime : cluster_->get_process(node_index).get_runtimes()) {
       runtime->sync_points.hold(name);
@@ -578,13 +601,8 @@ TEST_P(ReturningNodeTest, ANodeThatAPeerHasHeardSinceIsAWitness) {
 TEST_P(ReturningNodeTest, TheAcknowledgementOfAnEndedProcessCompletesNoQuorum) {
   for (const auto& [delay, is_start_announced] : {std::pair(20s, false), {4s, false}, {4s, true}}) {
     SCOPED_TRACE(fmt::format("delay {} s, is_start_announced {}", delay.count(), is_start_announced));
-    cluster_.emplace(ClusterOptions{.seed = GetParam()});
-    table_ = cluster_->create_table("rows", 3, 1);
-    const std::size_t coordinator_index = cluster_->add_node();
+    const std::size_t coordinator_index = create_cluster_with_coordinator();
     server::Shard& coordinator = cluster_->get_shard(coordinator_index);
-    require(cluster_->run_on_shard(
-        coordinator, [&](server::Shard& shard) { return write_row(shard, table_, 1, 0, "old"); }));
-    run_for(3s);
     const DiskImage image = cluster_->get_disk(2).create_image();
     simulation::Simulation& simulation = cluster_->get_simulation();
     const std::string host = SimulatedCluster::get_host(coordinator_index);
@@ -610,12 +628,7 @@ TEST_P(ReturningNodeTest, TheAcknowledgementOfAnEndedProcessCompletesNoQuorum) {
       co_return;
     });
     run_for(20ms);
-    simulation.set_propagation_delay(host, SimulatedCluster::get_host(1), 0s);
-    simulation.set_propagation_delay(SimulatedCluster::get_host(2), host, 0s);
-    cluster_->replace_disk(2, image);
-    cluster_->set_metadata_reachable(2, true);
-    set_nodes_connected(2, 0, true);
-    set_nodes_connected(2, 1, true);
+    roll_back_isolated_node(image, host);
     set_nodes_connected(2, coordinator_index, is_start_announced);
     const NodeId old_id = cluster_->get_node_id(2);
     cluster_->begin_restart_node(2);
@@ -630,6 +643,82 @@ TEST_P(ReturningNodeTest, TheAcknowledgementOfAnEndedProcessCompletesNoQuorum) {
       EXPECT_EQ(cluster_->read_all_rows(table_).at({1, 0}), "new");
     }
   }
+}
+
+// Node 2 answers a read with an unacknowledged write, loses it and is confirmed. Only then does node 1 get
+// the write and the read.
+TEST_P(ReturningNodeTest, TheResponseOfAnEndedProcessCompletesNoRead) {
+  for (const bool is_start_announced : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_start_announced {}", is_start_announced));
+    const std::size_t coordinator_index = create_cluster_with_coordinator();
+    server::Shard& coordinator = cluster_->get_shard(coordinator_index);
+    const DiskImage image = cluster_->get_disk(2).create_image();
+    const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
+    const Partition partition =
+        make_row_write(table_, 1, 0, "new", coordinator.coordinator->generate_timestamp());
+    const auto write_locally = [&](std::size_t node_index) {
+      const auto location = std::ranges::find(tablet.replicas, cluster_->get_node_id(node_index),
+                                              &topology::ReplicaLocation::node);
+      messages::WriteRequest request{
+          .table = table_.id, .token = partition.key.token, .partition = encode(partition)};
+      require(cluster_->run_on_shard(cluster_->get_shard(*location), [&](server::Shard& shard) {
+        return shard.coordinator->get_context().call_replica(
+            tablet, location - tablet.replicas.begin(), request, shard.runtime.executor.get_deadline(5s));
+      }));
+    };
+    simulation::Simulation& simulation = cluster_->get_simulation();
+    const std::string host = SimulatedCluster::get_host(coordinator_index);
+    cluster_->set_metadata_reachable(2, false);
+    set_nodes_connected(2, 0, false);
+    set_nodes_connected(2, 1, false);
+    set_nodes_connected(coordinator_index, 0, false);
+    write_locally(2);
+    simulation.set_propagation_delay(host, SimulatedCluster::get_host(1), 20s);
+    // Only the response has the position of the write, and that is delayed until after the start.
+    simulation.set_propagation_delay(SimulatedCluster::get_host(2), host, 3s);
+    std::optional<RowMap> rows;
+    TaskGroup reads(coordinator.runtime.executor);
+    cluster_->run_on_shard(coordinator, [&](server::Shard&) -> Task<> {
+      reads.spawn([&]() -> Task<> {
+        const ReadCommand command{.table = table_.id};
+        const auto result = co_await coordinator.coordinator->read(
+            table_, command, Consistency::quorum, coordinator.runtime.executor.get_deadline(60s));
+        add_rows(table_, result.value_or(ReadResult()), rows.emplace());
+      });
+      co_return;
+    });
+    run_for(200ms);
+    roll_back_isolated_node(image, host);
+    simulation.set_link_blocked(host, SimulatedCluster::get_host(2), !is_start_announced);
+    const NodeId old_id = cluster_->get_node_id(2);
+    cluster_->begin_restart_node(2);
+    hold_sync_point(2, "repair.catch_up.before_pull");
+    hold_sync_point(0, "repair.catch_up.before_pull");
+    ASSERT_TRUE(simulation.run_until([&] { return cluster_->is_serving(2) && is_confirmed(2); }, 18s));
+    ASSERT_EQ(cluster_->get_node_id(2), old_id);
+    ASSERT_FALSE(rows);
+    write_locally(1);
+    ASSERT_TRUE(simulation.run_until([&] { return rows.has_value(); }, 70s));
+    cluster_->run_on_shard(coordinator, [&](server::Shard&) { return reads.close(); });
+    cluster_->crash_node(1);
+    if (rows->contains({1, 0}) && rows->at({1, 0}) == "new") {
+      EXPECT_EQ(cluster_->read_all_rows(table_).at({1, 0}), "new");
+    }
+  }
+}
+
+TEST_P(ReturningNodeTest, AReadWithALongTimeoutSucceedsIfEveryCallIsSlow) {
+  create_idle_cluster(3, 3);
+  run_for(10s);  // An uptime must exceed the delay of its response.
+  for (const std::size_t index : {1, 2}) {
+    cluster_->get_simulation().set_propagation_delay(SimulatedCluster::get_host(index),
+                                                     SimulatedCluster::get_host(0), 6s);
+  }
+  const ReadCommand command{.table = table_.id};
+  EXPECT_TRUE(cluster_->run([&](server::Shard& shard) {
+    return shard.coordinator->read(table_, command, Consistency::quorum,
+                                   shard.runtime.executor.get_deadline(50s));
+  }));
 }
 
 TEST_P(ReturningNodeTest, AWriteWithALongTimeoutSucceedsIfEveryCallIsSlow) {
