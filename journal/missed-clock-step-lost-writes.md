@@ -24,6 +24,9 @@ The same check found that a round of Paxos kept the timestamp from before its pr
 
 **Cost.** One atomic load for each message. A write with a server timestamp that is in flight during a step of the cluster time gets `WriteTimeout`.
 
-**Still open.** A write with a client timestamp and a TTL that was stamped during the cut expires early by the step, as all data from before the step does. `now()` in a conditional write can have the time from before the step (263 of 837).
+**The other uses of the time.** A write with a client timestamp and a TTL that was stamped during the cut expired early by the step, and a deletion lost as much of its grace period. Such a write now gets `WriteTimeout` if the epoch has changed since its stamp.
+It needs no commit wait, so it costs one pass over its cells and two atomic loads. Running it again would spare the error, but the server never repeats a write that a replica may have.
+
+`now()` in a conditional write kept the time from before the step (CX4: 263 of 837), or that of an unsynchronized clock. Its keys can depend on that time, so an evaluation in another epoch writes nothing, and the statement starts again. That costs one more round.
 
 **Tests.** `MissedClockStep.*`, `WrongClock.NodeThatHearsOfAStepNeverResumesItsOldTime`, `Server.EpochThatNoSourceHasIsGivenUp`, `Server.ConditionalWriteWhoseRoundLearnsOfAStepIsDatedAfterIt`.

@@ -36,6 +36,7 @@ class MissedClockStep : public Server {
   }
 
   SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
+  SimulatedClient second_client{cluster, 0};
   SimulatedClient other{cluster, 1};
 };
 
@@ -56,6 +57,35 @@ TEST_F(MissedClockStep, DeletionThatIsStampedDuringTheCutIsNotLost) {
   resume_exchanges();
   EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::write_timeout, "was executed"));
   EXPECT_TRUE(has_row());
+}
+
+TEST_F(MissedClockStep, RowWithATtlThatIsStampedDuringTheCutIsNotAcknowledged) {
+  for (const std::string_view ttl : {"20", "0"}) {
+    SimulatedClient& writer = ttl == "0" ? second_client : client;
+    writer.send_query(
+        fmt::format("INSERT INTO k.t (p, v) VALUES ({0}, 0x01) USING TIMESTAMP 1 AND TTL {0}", ttl));
+  }
+  simulation.run_for(100ms);
+  set_cut(false);
+  resume_exchanges();
+  EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::write_timeout, "may be too early"));
+  EXPECT_THAT(second_client.receive_response(), SucceedsWithSuffix(""));
+}
+
+TEST_F(MissedClockStep, ConditionalWriteTakesNoTimeFromBeforeTheStep) {
+  const auto read_value = [&](int key) {
+    const Bytes body = other.run_query(fmt::format("SELECT v FROM k.t WHERE p = {}", key)).value();
+    return body.substr(body.size() - sizeof(Timestamp));
+  };
+  constexpr std::string_view insert =
+      "INSERT INTO k.t (p, v) VALUES ({}, bigintAsBlob(toUnixTimestamp(now()))) {}";
+  ASSERT_THAT(other.run_query(fmt::format(insert, 2, "")), SucceedsWithSuffix(""));
+  client.send_query(fmt::format(insert, 3, "IF NOT EXISTS"));
+  simulation.run_for(100ms);
+  set_cut(false);
+  resume_exchanges();
+  ASSERT_THAT(client.receive_response(), SucceedsWithSuffix(""));
+  EXPECT_GT(read_value(3), read_value(2));
 }
 
 // The round cannot tell whether the step preceded its request.

@@ -39,6 +39,11 @@ bool is_schema_outdated(const ShardServices& services, const topology::TableReco
   return current.version > planned.version && current.schema != planned.schema;
 }
 
+std::optional<std::int64_t> find_synchronized_epoch(const ClusterClock& clock) {
+  const std::int64_t epoch = clock.get_newest_epoch();
+  return clock.get_bounds().is_synchronized ? std::optional(epoch) : std::nullopt;
+}
+
 // The statements are evaluated again in each round, for its timestamp. All evaluations get the same values
 // from now() and uuid(), so they write the same rows.
 class ConditionalWrite {
@@ -48,6 +53,7 @@ class ConditionalWrite {
       : services_(services),
         request_(request),
         table_(*request.modifications.front().plan->get_table_record()),
+        clock_epoch_(find_synchronized_epoch(services.runtime.cluster_clock)),
         time_(services.coordinator.generate_timestamp()),
         seed_(services.runtime.random()),
         conditions_(table_.schema, request.batch_kind.has_value()) {
@@ -84,9 +90,10 @@ class ConditionalWrite {
     timeout_ = writes.get_timeout();
   }
 
-  Task<CqlResult<Response>> execute(RequestPermit& permit) {
+  // Returns nothing if the time for now() has turned out to be wrong. No write has then taken effect.
+  Task<std::optional<CqlResult<Response>>> execute(RequestPermit& permit, TimePoint start_time) {
     permit.set_cost(compute_transaction_cost(size_bytes_));
-    deadline_ = services_.runtime.executor.get_deadline(timeout_);
+    deadline_ = start_time + timeout_;
     const coordinator::Transaction transaction{.table = table_.schema,
                                                .key = *key_,
                                                .clustering_keys = std::move(clustering_keys_),
@@ -116,7 +123,7 @@ class ConditionalWrite {
 
  private:
   struct Outcome {
-    CqlResult<Response> response;
+    std::optional<CqlResult<Response>> response;
     std::size_t missing_bytes = 0;  // Of a response that was not built, because its memory was not free.
   };
 
@@ -157,6 +164,11 @@ class ConditionalWrite {
   }
 
   Task<Partition> evaluate(const coordinator::TransactionView& view) {
+    // A round has the newest epoch of a quorum.
+    if (clock_epoch_ != services_.runtime.cluster_clock.get_newest_epoch()) {
+      outcomes_.emplace_back();
+      co_return Partition();
+    }
     Mutation mutation{&table_.schema};
     std::size_t missing_bytes = 0;
     CqlResult<Response> response = catch_cql_error([&] {
@@ -191,6 +203,7 @@ class ConditionalWrite {
   const ShardServices& services_;
   const TransactionRequest& request_;
   const topology::TableRecord& table_;
+  std::optional<std::int64_t> clock_epoch_;  // Of time_. Absent if that is only an estimate.
   Timestamp time_;
   std::uint64_t seed_;
   ConditionSet conditions_;
@@ -209,9 +222,14 @@ class ConditionalWrite {
 
 Task<CqlResult<Response>> execute_conditional_write(const ShardServices& services, RequestPermit& permit,
                                                     const TransactionRequest& request) {
-  std::optional<ConditionalWrite> write;
-  CO_RETURN_IF_ERROR(catch_cql_error([&] { write.emplace(services, request); }));
-  co_return co_await write->execute(permit);
+  const TimePoint start_time = services.runtime.executor.get_time();
+  while (true) {
+    std::optional<ConditionalWrite> write;
+    CO_RETURN_IF_ERROR(catch_cql_error([&] { write.emplace(services, request); }));
+    if (std::optional<CqlResult<Response>> response = co_await write->execute(permit, start_time)) {
+      co_return *std::move(response);
+    }
+  }
 }
 
 }  // namespace tabletdb::cql

@@ -31,8 +31,9 @@ void ValueGenerator::note_timestamp(Timestamp timestamp) {
 }
 
 void ValueGenerator::note_content(const Partition& content, bool has_list_edits) {
-  if (!is_synchronized_ && (has_list_edits || has_dead_data(content, last_expiry_time))) {
+  if (has_list_edits || has_dead_data(content, last_expiry_time)) {
     require_synchronization();
+    has_dated_content_ = true;
   }
 }
 

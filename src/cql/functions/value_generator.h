@@ -24,6 +24,8 @@ class ValueGenerator {
   // True if the time orders this request's result before that of later requests.
   [[nodiscard]] bool needs_commit_wait() const { return needs_commit_wait_; }
   [[nodiscard]] WallTime get_commit_time() const { return WallTime(WallTime::duration(time_ + 1)); }
+  // True if the request has stored an expiry or deletion time that follows from its time.
+  [[nodiscard]] bool has_dated_content() const { return has_dated_content_; }
   [[nodiscard]] bool is_time_refused() const { return is_time_refused_; }
 
   // True if another evaluation of the request would get other values.
@@ -47,6 +49,7 @@ class ValueGenerator {
   bool is_synchronized_;
   bool is_time_refused_ = false;
   bool needs_commit_wait_ = false;
+  bool has_dated_content_ = false;
   std::optional<Timestamp> list_time_;
   std::optional<std::uint64_t> request_id_;
   std::uint32_t time_uuid_count_ = 0;

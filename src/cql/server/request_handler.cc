@@ -95,6 +95,7 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, RequestPer
   ++total_request_count_;
   ++recent_counters_.get_current(start_time).request_count;
   TimePoint stamp_time = start_time;
+  std::int64_t stamp_epoch = shard_.services.runtime.cluster_clock.get_newest_epoch();
   ValueGenerator generator = assign_time(*request);
   const std::string keyspace = keyspace_;  // A later USE can run before this request ends.
   CqlResult<Response> response;
@@ -117,6 +118,7 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, RequestPer
   if (!response && generator.is_time_refused()) {
     std::ignore = co_await wait_for_synchronization(runtime);
     stamp_time = runtime.executor.get_time();
+    stamp_epoch = runtime.cluster_clock.get_newest_epoch();
     generator = assign_time(*request, generator.get_default_timestamp());
     response = co_await dispatch_request(*request, keyspace, generator, permit);
   }
@@ -126,6 +128,14 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, RequestPer
       break;
     }
     response = co_await dispatch_request(*request, keyspace, generator, permit);
+  }
+  // A node that has missed a step of the cluster time learns of it from the replicas.
+  if (response && generator.has_dated_content() && runtime.cluster_clock.get_newest_epoch() != stamp_epoch) {
+    const Error error{ErrorCode::timeout,
+                      "the request was executed, but the cluster time has stepped forward, so its expiry and "
+                      "deletion times may be too early"};
+    response =
+        std::unexpected(map_write_error({error, find_options(*request)->consistency}, WriteType::simple));
   }
   // The commit wait: afterwards every coordinator's time is later. Replication has usually taken longer.
   if (const WallTime commit_time = generator.get_commit_time();
