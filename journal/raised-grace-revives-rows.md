@@ -13,4 +13,5 @@ value until the commit. So the limit has a second of margin, and is raised again
 
 **Cost.** A raise needs the cluster time. A write that is older than the default TTL, and that a tombstone from before an upgrade hides, gets `Invalid` where it was acknowledged and hidden.
 
-**What remains.** If the two branches of a forked etcd have different grace periods, the merged record has no limit for the time in which the shorter one was in use after the fork.
+**Forks.** If the branch with the shorter grace period lost the merge of a forked etcd, that was a raise without a limit (found by reading). The merge now sets one, with 10 minutes for the rest of `metadata rebuild`.
+The margin costs nothing but `Invalid` for writes that a slightly younger tombstone hides. The test is `BranchMerger.KeepsThePurgeBoundOfTheBranchWithTheShorterGracePeriod`.

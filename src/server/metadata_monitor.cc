@@ -729,7 +729,8 @@ Task<Result<messages::RebuildReport>> MetadataMonitor::rebuild(messages::Rebuild
     co_return report;
   }
   Topology merged = *view_.get_snapshot();
-  report.diverged_records.assign_range(merger.merge_branches(merged));
+  report.diverged_records.assign_range(
+      merger.merge_branches(merged, runtime_.cluster_clock.get_upper_bound_seconds()));
   for (const std::string& name : report.diverged_records) {
     runtime_.logger.warn("merging the diverged records of {}", name);
   }

@@ -11,6 +11,9 @@ namespace tabletdb::topology {
 
 namespace {
 
+// The merged records are in etcd within this time.
+constexpr std::chrono::seconds max_rebuild_duration = 10min;
+
 // Also finds a dropped keyspace.
 KeyspaceRecord get_keyspace_record(const std::vector<KeyspaceRecord>& keyspaces, const std::string& name) {
   const auto keyspace = std::ranges::find(keyspaces, name, &KeyspaceRecord::name);
@@ -45,7 +48,7 @@ ClusterRecord merge_cluster(ClusterRecord winner, const ClusterRecord& loser) {
   return create_successor(std::move(winner), loser);
 }
 
-TablePointer merge_table(TableRecord winner, TableRecord loser) {
+TablePointer merge_table(TableRecord winner, TableRecord loser, std::optional<WallSeconds> commit_time) {
   const auto get_priority = [](const TableRecord& table) {
     return std::tuple(table.state, table.schema.next_column_id, table.schema.dropped_column_ids.size());
   };
@@ -57,6 +60,11 @@ TablePointer merge_table(TableRecord winner, TableRecord loser) {
   winner.restored_purge_time = std::max(winner.restored_purge_time, loser.restored_purge_time);
   merge_marks(winner.restored_nanosecond_marks, loser.restored_nanosecond_marks);
   winner.earlier_purge_limit = std::max(winner.earlier_purge_limit, loser.earlier_purge_limit);
+  // For the replicas on the losing branch, this is a raise of the grace period.
+  if (const std::chrono::seconds gc_grace = loser.schema.options.gc_grace;
+      commit_time && gc_grace < winner.schema.options.gc_grace) {
+    winner.earlier_purge_limit = std::max(winner.earlier_purge_limit, *commit_time - gc_grace);
+  }
   winner.lifetime_bound = std::max(winner.lifetime_bound, loser.lifetime_bound);
   winner.is_floor_repair_due |=
       loser.get_stored_floor() == Consistency::one && winner.get_stored_floor() != Consistency::one;
@@ -90,7 +98,7 @@ void visit_schema_records(const TopologyUpdate& records, Visitor visit) {
 }
 
 void merge_schema_branch(Topology& known, const TopologyUpdate& branch,
-                         const std::map<std::string, RecordVersion>& winning_versions) {
+                         const std::map<std::string, RecordVersion>& winning_versions, WallSeconds now) {
   const auto is_winner = [&](const std::string& key, RecordVersion version) {
     const auto entry = winning_versions.find(key);
     return entry != winning_versions.end() && entry->second == version;
@@ -107,11 +115,13 @@ void merge_schema_branch(Topology& known, const TopologyUpdate& branch,
                                    ? merge_keyspace(keyspace, current)
                                    : merge_keyspace(current, keyspace));
   }
+  const FormatVersion active_version = merged.cluster.value_or(known.get_cluster()).format.active_version;
+  const auto commit_time = active_version >= 5 ? std::optional(now + max_rebuild_duration) : std::nullopt;
   for (const TablePointer& table : branch.tables) {
     const TablePointer current = known.find_table(table->schema.id);
     merged.tables.push_back(is_winner(format_key(table_prefix, table->schema.id), table->version)
-                                ? merge_table(*table, *current)
-                                : merge_table(*current, *table));
+                                ? merge_table(*table, *current, commit_time)
+                                : merge_table(*current, *table, commit_time));
   }
   known.apply(merged);
 }
@@ -246,12 +256,12 @@ std::map<std::string, RecordVersion> BranchMerger::find_winning_versions(const T
   return versions;
 }
 
-std::set<std::string> BranchMerger::merge_branches(Topology& known) const {
+std::set<std::string> BranchMerger::merge_branches(Topology& known, WallSeconds now) const {
   std::set<std::string> names = list_record_names({.tablets = tablet_branches_});
   const std::map<std::string, RecordVersion> winning_versions = find_winning_versions(known);
   for (const SchemaBranch& branch : schema_branches_) {
     names.merge(list_record_names(branch.records));
-    merge_schema_branch(known, branch.records, winning_versions);
+    merge_schema_branch(known, branch.records, winning_versions, now);
   }
   for (const NodeRecord& registration : registrations_ | std::views::values) {
     merge_registration(known, registration);

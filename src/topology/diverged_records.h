@@ -21,7 +21,7 @@ class BranchMerger {
   // names. A tablet keeps the replicas that exist. Of the other records, a dropped table wins, then the table
   // with more added columns, and otherwise the branch that a quorum of the nodes has, since only that can
   // have been acknowledged. A table whose name another table has too is renamed.
-  std::set<std::string> merge_branches(Topology& known) const;
+  std::set<std::string> merge_branches(Topology& known, WallSeconds now) const;
 
  private:
   struct SchemaBranch {

@@ -8,6 +8,8 @@
 namespace tabletdb::topology {
 namespace {
 
+constexpr WallSeconds merge_time{1'000'000s};
+
 TEST(BranchMerger, ReplicaWithoutAVoteDoesNotOutweighOneWithData) {
   const auto table = std::make_shared<TableRecord>(TableRecord{.version = 1, .schema = {.id = {1, 1}}});
   const auto create_branch = [&](TabletRange range, std::vector<ReplicaLocation> replicas) {
@@ -28,7 +30,7 @@ TEST(BranchMerger, ReplicaWithoutAVoteDoesNotOutweighOneWithData) {
   merger.add_records(known, later, joining.node);
   merger.add_records(known, lost, source.node);
   merger.add_records(known, lost, destination.node);
-  merger.merge_branches(known);
+  merger.merge_branches(known, merge_time);
   EXPECT_EQ(known.find_tablet(table->schema.id, min_token)->replicas, std::vector{destination});
 }
 
@@ -50,11 +52,29 @@ TEST(BranchMerger, KeepsThePurgeHorizonOfEachBranchForItsTokens) {
     BranchMerger merger;
     merger.add_records(known, create_branch(horizons[stored_index]), std::nullopt);
     merger.add_records(known, create_branch(horizons[1 - stored_index]), replica.node);
-    merger.merge_branches(known);
+    merger.merge_branches(known, merge_time);
     const TabletPointer merged = known.find_tablet(table->schema.id, 0);
     EXPECT_EQ(merged->purge_horizon, horizons[0]);
     EXPECT_EQ(get_token_purge_horizon(*merged, 0), horizons[1]);
   }
+}
+
+TEST(BranchMerger, KeepsThePurgeBoundOfTheBranchWithTheShorterGracePeriod) {
+  const auto create_branch = [](std::chrono::seconds gc_grace) {
+    TableRecord table{.version = 2, .schema = {.id = {1, 1}, .options = {.gc_grace = gc_grace}}};
+    set_history(table, {});
+    return TopologyUpdate{.cluster = ClusterRecord{.version = 1, .format = {5, 5}},
+                          .tables = {std::make_shared<TableRecord>(table)}};
+  };
+  Topology known;
+  known.apply(create_branch(240h));
+  BranchMerger merger;
+  merger.add_records(known, create_branch(240h), std::nullopt);
+  merger.add_records(known, create_branch(1h), NodeId{1, 1});
+  merger.merge_branches(known, merge_time);
+  const TablePointer merged = known.find_table({1, 1});
+  ASSERT_EQ(merged->schema.options.gc_grace, 240h);
+  EXPECT_GE(get_lifetime_purge_bound(known.get_cluster().format, *merged, merge_time), merge_time - 1h);
 }
 
 }  // namespace
