@@ -37,6 +37,7 @@ struct TimestampUnitResponse {
   std::optional<Redirect> redirect;
   // Apart from Paxos state. A replica without data answers whether any tablet of its table has them.
   bool has_only_nanoseconds = false;
+  bool has_nanoseconds = false;
 };
 
 struct TimestampUnitRequest {

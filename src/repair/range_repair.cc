@@ -217,7 +217,7 @@ class RangeRepair {
   // The purge of a timestamp in nanoseconds refuses the writes of all other units near it for good, so a
   // tablet that has such writes keeps those tombstones.
   Task<Result<>> find_nanosecond_tablets() {
-    if (!context_.runtime.version_gate.is_active(5) || !horizon_limit_.includes_nanoseconds) {
+    if (!context_.runtime.version_gate.is_active(5)) {
       co_return {};
     }
     co_return co_await for_each_tablet([&](const TabletRecord& tablet) -> Task<Result<>> {
@@ -233,12 +233,21 @@ class RangeRepair {
         if (response.redirect) {
           co_return make_error(ErrorCode::closed, "tablet {} changed during its repair", tablet.range);
         }
-        if (response.has_only_nanoseconds) {
+        if (response.has_only_nanoseconds && horizon_limit_.includes_nanoseconds) {
           nanosecond_ranges_.insert(tablet.range);
+        } else if (response.has_nanoseconds && tablet.repair_time < get_earlier_purge_end_time()) {
+          partly_purged_ranges_.insert(tablet.range);
         }
       }
       co_return {};
     });
+  }
+
+  // After this time, no compaction purges by the rules of format version 4.
+  [[nodiscard]] WallSeconds get_earlier_purge_end_time() const {
+    constexpr std::chrono::seconds max_compaction_duration = 10min;
+    const auto& upgrade_time = context_.view.get_snapshot()->get_cluster().format.activation_time;
+    return upgrade_time ? *upgrade_time + max_compaction_duration : WallSeconds::min();
   }
 
   void begin_nanosecond_check(TabletRecord& tablet) const {
@@ -303,6 +312,14 @@ class RangeRepair {
     if (chain_ != nullptr && tablet.version == chain_->version) {
       tablet.repaired_version = std::max(tablet.repaired_version, chain_->compared.fence);
     }
+    // A tombstone in nanoseconds that an earlier release has purged only on some replicas would hide a write
+    // of another unit only on the others. No check refuses that write, so all replicas get the tombstone
+    // back.
+    if (std::ranges::any_of(partly_purged_ranges_,
+                            [&](TabletRange range) { return range.overlaps(tablet.range); })) {
+      tablet.purge_horizon = {};
+      tablet.repaired_version = 0;
+    }
     CO_RETURN_IF_ERROR(co_await sync_.run(context_, tablet, stop_));
     co_await context_.runtime.sync_points.reach("repair.after_sync", stop_);
     co_return {};
@@ -321,6 +338,7 @@ class RangeRepair {
   const RepairChain* chain_ = nullptr;  // If this repair continues one.
   std::vector<TabletRange> rolled_back_ranges_;
   std::set<TabletRange> nanosecond_ranges_;
+  std::set<TabletRange> partly_purged_ranges_;
   std::size_t update_count_ = 0;
   TabletSync sync_;
   std::map<Token, topology::RecordVersion>

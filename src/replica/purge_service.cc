@@ -101,8 +101,9 @@ Task<Result<messages::TimestampUnitResponse>> find_timestamp_unit(const topology
       }
     }
   }
-  co_return messages::TimestampUnitResponse{.has_only_nanoseconds =
-                                                timestamps.min >= min_nanosecond_timestamp};
+  co_return messages::TimestampUnitResponse{
+      .has_only_nanoseconds = timestamps.min >= min_nanosecond_timestamp,
+      .has_nanoseconds = timestamps.max >= min_nanosecond_timestamp};
 }
 
 }  // namespace

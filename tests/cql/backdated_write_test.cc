@@ -64,6 +64,17 @@ class BackdatedWrite : public Server {
     ASSERT_EQ(purge_table(), 0);
   }
 
+  void delete_in_nanoseconds_on_last_slot(const topology::TabletRecord& tablet, PartitionKey key) {
+    const Partition deletion{.key = std::move(key),
+                             .deletion = {old_timestamp * 1000, convert_to_wall_seconds(old_timestamp)}};
+    messages::WriteRequest request{
+        .table = table, .token = deletion.key.token, .partition = encode(deletion)};
+    test::require(cluster.run([&](server::Shard& shard) {
+      return shard.coordinator->get_context().call_replica(tablet, 2, request,
+                                                           shard.runtime.executor.get_deadline(5s));
+    }));
+  }
+
   void record_upgrade() {
     simulation.run_for(1s);
     const WallSeconds now = simulation.get_executor().get_wall_seconds();
@@ -396,16 +407,27 @@ TEST_F(BackdatedWrite, AMarkOfAnEarlierReleaseCountsAsNanosecondsInSuchATablet) 
       return replica->get_purges().add_history({.marks = {{.write_time = old_timestamp}}});
     }));
   }
-  const Partition deletion{.key = test::make_partition_key(7),
-                           .deletion = {old_timestamp * 1000, convert_to_wall_seconds(old_timestamp)}};
-  messages::WriteRequest request{.table = table, .token = deletion.key.token, .partition = encode(deletion)};
-  test::require(cluster.run([&](server::Shard& shard) {
-    return shard.coordinator->get_context().call_replica(tablet, 2, request,
-                                                         shard.runtime.executor.get_deadline(5s));
-  }));
+  delete_in_nanoseconds_on_last_slot(tablet, test::make_partition_key(7));
   record_upgrade();
   repair_table();
   expect_refusal("UPDATE k.b SET v = 'old' WHERE p = 1 AND c = 0");
+}
+
+// Only the third replica has the tombstone, as if an earlier release had purged it on the others.
+TEST_F(BackdatedWrite, ANanosecondDeletionThatAnEarlierReleaseHasPartlyPurgedHidesAWriteOnAllReplicas) {
+  create_table("gc_grace_seconds = 0");
+  run_statement("UPDATE k.b SET v = 'old' WHERE p = 2 AND c = 0");
+  ASSERT_EQ(purge_table(), 3);
+  const topology::TabletRecord tablet = cluster.list_tablets(table).front();
+  const Bytes key = serialize_integer<std::int32_t>(1);
+  delete_in_nanoseconds_on_last_slot(tablet, {compute_token(key), key});
+  record_upgrade();
+  repair_table();
+  const std::size_t holder_index = cluster.get_node_index(tablet.replicas[2].node);
+  cluster.stop_node(holder_index);
+  SimulatedClient writer(cluster, (holder_index + 1) % 3);
+  ASSERT_THAT(writer.run_query("UPDATE k.b SET v = 'old' WHERE p = 1 AND c = 0"), SucceedsWithSuffix(""));
+  EXPECT_FALSE(writer.run_query("SELECT v FROM k.b WHERE p = 1").value().ends_with("old"));
 }
 
 TEST_F(BackdatedWrite, PaxosStateDoesNotStopThePurgeOfNanoseconds) {
