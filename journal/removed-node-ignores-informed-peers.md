@@ -13,4 +13,6 @@ That closes its replicas and stops it, as the record from etcd would.
 
 **Cost.** One lookup in the map of nodes for each frame, which was not measured. Both binaries must know format version 5, but the upgrade need not be finalized.
 
-**What stays.** A removed node that reaches nobody who knows sees what a member sees in a partition, in which RF 1 must serve.
+**No fix is possible for the rest.** Cut a node off from its peers and etcd, but not from a client. In one history nothing else happens; in the other the operator removes it. It receives the same messages in both, so it acts the same.
+In the first it must acknowledge a write to a table that needs one replica, however long the cut lasts, so it does in the second. A lease would end that promise for every outage of etcd. The removal cannot wait for the node either, since it exists for a dead one,
+and for such a table it already needs `--accept-data-loss`. The expected failures `test_removed_node_*` show both cases.
