@@ -18,7 +18,7 @@ A clean shutdown is [evidence too](last-checkpoint-of-a-shutdown.md). Without ev
 The node that serves the command remembers that it has answered `promoting`, and so tells the next poll from a new command.
 
 **O4.** The promotion also fails while the stream still gets writes. The deletions in the batch log, which an idle cluster makes and a replay ignores, are therefore no longer archived.
-A client that writes to the old primary only after the promotion is not noticed.
+A client that writes to the old primary only after the promotion is not noticed; the later [fence](fence-of-the-old-primary.md) refuses it.
 
 **Tests:** `Promotion.*`, `PromotionAfterNodeLoss.*` and `test_standby.py`. The earlier tests that promoted a standby of a frozen primary now keep it running, or accept the loss.
 **Cost:** a planned switchover takes about 20 s instead of 10. A failover needs `--accept-data-loss`, and takes as long as before.

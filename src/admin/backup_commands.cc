@@ -159,6 +159,10 @@ Task<json::array> list_backup_warnings(const Command& command) {
   const auto add_warning = [&](const std::string& warning, const std::string& cause) {
     warnings.emplace_back(cause.empty() ? warning : warning + ": " + cause);
   };
+  if (topology->get_cluster().is_fenced) {
+    add_warning("The cluster is fenced, because its standby was promoted",
+                "it refuses writes until `tabletdb backup continuous disable`");
+  }
   if (!topology->get_cluster().continuous_backup.empty()) {
     const auto status = co_await rpc.call(rpc.get_local_address(), archive::StatusRequest{}, options);
     if (const auto stream = status.value_or(archive::StatusResponse()).stream) {

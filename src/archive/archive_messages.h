@@ -96,4 +96,13 @@ struct ReportRequest {
   StreamProgress progress;
 };
 
+// From the leader to every shard. After the response, the shard applies no write of a client.
+struct ApplyFenceRequest {
+  static constexpr std::string_view verb = "archive.apply_fence";
+  static constexpr FormatVersion first_format_version = 5;
+  using Response = Acknowledgement;
+
+  topology::ClusterRecord cluster;
+};
+
 }  // namespace tabletdb::archive

@@ -1,6 +1,7 @@
 #include "archive/archive_service.h"
 
 #include "archive/checkpoint_publisher.h"
+#include "archive/primary_fence.h"
 #include "archive/segment_shipper.h"
 #include "backup/shard_messages.h"
 #include "backup/stream/stream_reader.h"
@@ -14,6 +15,7 @@ namespace {
 // The share of a shard's memory that holds writes while the store stalls.
 constexpr std::uint64_t buffer_memory_divisor = 16;
 constexpr Duration shutdown_checkpoint_timeout = 10s;
+constexpr Duration fence_check_timeout = 3s;
 
 struct Stream {
   ArchiveContext context;
@@ -29,7 +31,7 @@ struct Stream {
   }
 };
 
-Task<> close_stream(std::unique_ptr<Stream> stream) { co_await stream->close(); }
+Task<> close_stream(std::shared_ptr<Stream> stream) { co_await stream->close(); }
 
 // Creates the stream's first object, and checks that the nodes can read it.
 Task<Result<>> create_stream(const ArchiveContext& context, std::stop_token stop) {
@@ -99,12 +101,19 @@ class ArchiveService::Implementation {
   ShipperOptions shipper_options;
   topology::LeaderElection* election = nullptr;
   Bytes encoded_settings;
-  std::unique_ptr<Stream> stream;
+  std::shared_ptr<Stream> stream;
   topology::TopologyView::Subscription subscription;
   TaskGroup closing_streams{runtime.executor};
 
   void apply_settings() {
-    const Bytes& encoded = catalog.get_view().get_snapshot()->get_cluster().continuous_backup;
+    const auto topology = catalog.get_view().get_snapshot();
+    replace_stream(topology->get_cluster().continuous_backup);
+    if (stream && topology->get_cluster().is_fenced) {
+      stream->shipper->refuse_client_writes();
+    }
+  }
+
+  void replace_stream(const Bytes& encoded) {
     if (encoded == encoded_settings) {
       return;
     }
@@ -114,7 +123,7 @@ class ArchiveService::Implementation {
       closing_streams.spawn(close_stream(std::move(stream)));
     }
     if (Result<StreamSettings> settings = decode_stored<StreamSettings>(encoded)) {
-      stream = std::make_unique<Stream>(ArchiveContext{runtime, catalog, rpc, stores, *std::move(settings)});
+      stream = std::make_shared<Stream>(ArchiveContext{runtime, catalog, rpc, stores, *std::move(settings)});
       replicas.get_admission().set_write_observer(&stream->shipper.emplace(stream->context, shipper_options));
       if (election != nullptr) {
         stream->publisher.emplace(stream->context, *election,
@@ -133,6 +142,14 @@ class ArchiveService::Implementation {
     // A second leader can be a little behind.
     stream->shipper->forget_until(request.published_time - backup::max_arrival_spread);
     co_return stream->shipper->get_report();
+  }
+
+  Task<Result<Acknowledgement>> apply_fence(ApplyFenceRequest request, rpc::CallContext /*call*/) const {
+    catalog.get_view().apply(topology::TopologyUpdate{.cluster = std::move(request.cluster)});
+    if (!catalog.get_view().get_snapshot()->get_cluster().is_fenced) {
+      co_return make_error(ErrorCode::aborted, "the node has a cluster record without the fence");
+    }
+    co_return Acknowledgement{};
   }
 
   Task<Result<StatusResponse>> get_status(StatusRequest /*request*/, rpc::CallContext /*call*/) const {
@@ -177,6 +194,7 @@ class ArchiveService::Implementation {
     Bytes settings;
     const auto clear_settings = [&](topology::ClusterRecord& cluster) -> Result<> {
       settings = std::exchange(cluster.continuous_backup, {});
+      cluster.is_fenced = false;
       return {};
     };
     CO_RETURN_IF_ERROR(co_await catalog.update_cluster(clear_settings, call.stop));
@@ -208,6 +226,7 @@ ArchiveService::ArchiveService(Runtime& runtime, const storage::ShardStorage& st
   Implementation* service = implementation_.get();
   rpc.register_handler<ReportRequest>(std::bind_front(&Implementation::get_report, service),
                                       SchedulingClass::flush);
+  rpc.register_handler<ApplyFenceRequest>(std::bind_front(&Implementation::apply_fence, service));
   if (election != nullptr) {
     rpc.register_handler<EnableRequest>(std::bind_front(&Implementation::enable, service));
     rpc.register_handler<DisableRequest>(std::bind_front(&Implementation::disable, service));
@@ -227,6 +246,29 @@ void ArchiveService::start() {
           service.apply_settings();
         }
       });
+}
+
+// A standby requests the fence and then checks the reports of the shutdown. This node consumes its report and
+// then reads the request, so at least one of the two sees the other.
+Task<bool> ArchiveService::find_fence_request(std::stop_token stop) {
+  const std::shared_ptr<Stream> stream = implementation_->stream;
+  if (!stream || !stream->context.runtime.version_gate.is_active(5)) {
+    co_return false;
+  }
+  const StopScope scope(stream->context.runtime.executor, stop,
+                        stream->context.get_time() + fence_check_timeout);
+  if (const bool is_consumed = co_await stream->shipper->wait_for_previous_report(scope.get_token());
+      !is_consumed) {
+    co_return false;
+  }
+  const Result<bool> is_requested = co_await has_fence_request(stream->context, scope.get_token());
+  co_return is_requested.value_or(false) && stream == implementation_->stream;
+}
+
+void ArchiveService::refuse_client_writes() {
+  if (implementation_->stream) {
+    implementation_->stream->shipper->refuse_client_writes();
+  }
 }
 
 Task<> ArchiveService::upload_last_writes() {

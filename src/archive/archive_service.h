@@ -27,6 +27,12 @@ class ArchiveService {
 
   // REQUIRES: before ReplicaService::start().
   void start();
+  // On shard 0, between start() and ReplicaService::start(). True if a standby has requested a fence, for
+  // example while all nodes were stopped. Gives up after a few seconds, so that no start depends on the
+  // store.
+  Task<bool> find_fence_request(std::stop_token stop);
+  // Until the continuous backup is disabled.
+  void refuse_client_writes();
   // REQUIRES: RpcNode::close() has completed.
   Task<> upload_last_writes();
   // On the last node that shuts down, publishes the end of the stream.

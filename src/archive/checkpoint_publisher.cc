@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "archive/base_keeper.h"
+#include "archive/primary_fence.h"
 #include "archive/stop_reports.h"
 #include "archive/store_access_check.h"
 #include "backup/stream/stream_reader.h"
@@ -117,6 +118,7 @@ CheckpointPublisher::CheckpointPublisher(const ArchiveContext& context, topology
   tasks_.spawn(record_boundaries(tasks_.get_stop_token()));
   tasks_.spawn(publish_periodically(tasks_.get_stop_token()), SchedulingClass::flush);
   tasks_.spawn(keep_base_backups(tasks_.get_stop_token()));
+  tasks_.spawn(enforce_fence(context_, election_, tasks_.get_stop_token()));
 }
 
 void CheckpointPublisher::accept_progress(const ReportRequest& request) {

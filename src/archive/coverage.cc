@@ -30,6 +30,15 @@ void add_tablet(backup::QuorumPlacement& placement, const topology::Topology& to
   }
 }
 
+bool is_covered(const ShardReport& report, TimeInterval interval) {
+  return interval.end <= interval.start ||
+         std::ranges::any_of(report.covered_intervals, [&](const TimeInterval& covered) {
+           return covered.start <= interval.start && interval.end <= covered.end;
+         });
+}
+
+}  // namespace
+
 bool can_be_quorum(const std::set<NodeId>& nodes, const backup::QuorumPlacement& placement,
                    const topology::Topology& topology) {
   if (nodes.size() < placement.min_quorum_size) {
@@ -42,15 +51,6 @@ bool can_be_quorum(const std::set<NodeId>& nodes, const backup::QuorumPlacement&
   }
   return racks.size() > 1 || placement.quorum_racks.contains(*racks.begin());
 }
-
-bool is_covered(const ShardReport& report, TimeInterval interval) {
-  return interval.end <= interval.start ||
-         std::ranges::any_of(report.covered_intervals, [&](const TimeInterval& covered) {
-           return covered.start <= interval.start && interval.end <= covered.end;
-         });
-}
-
-}  // namespace
 
 Task<backup::QuorumPlacement> compute_placement(std::shared_ptr<const topology::Topology> topology) {
   backup::QuorumPlacement placement;

@@ -36,6 +36,10 @@ struct Coverage {
 Task<backup::QuorumPlacement> compute_placement(std::shared_ptr<const topology::Topology> topology);
 Task<topology::PrimaryHorizons> collect_purge_horizons(std::shared_ptr<const topology::Topology> topology);
 
+// True if `nodes` may acknowledge some write on their own.
+[[nodiscard]] bool can_be_quorum(const std::set<NodeId>& nodes, const backup::QuorumPlacement& placement,
+                                 const topology::Topology& topology);
+
 // By the key of a segment, the newest interval in which the checkpoints list it.
 using ListedIntervals = std::map<std::string, TimeInterval>;
 

@@ -35,6 +35,10 @@ bool has_batch_log_entry(BytesView encoded) {
   return !partition || !coordinator::extract_live_entries({*std::move(partition)}).empty();
 }
 
+bool is_from_client(messages::WriteOrigin origin) {
+  return origin == messages::WriteOrigin::client || origin == messages::WriteOrigin::logged_deletion;
+}
+
 bool is_next_boot(const std::optional<topology::BootId>& previous,
                   const std::optional<topology::BootId>& next) {
   return previous && next && previous->epoch == next->epoch && previous->sequence + 1 == next->sequence;
@@ -89,6 +93,18 @@ Task<Result<>> SegmentShipper::write_stop_report(const ShardReport& report, std:
   co_return co_await context_.use_store(write_report, std::move(stop));
 }
 
+Task<bool> SegmentShipper::wait_for_previous_report(std::stop_token stop) {
+  co_await changed_.wait_until([this] { return has_read_previous_report_; }, std::move(stop));
+  co_return has_read_previous_report_;
+}
+
+Result<> SegmentShipper::check_write(messages::WriteOrigin origin) const {
+  if (is_fenced_ && is_from_client(origin)) {
+    return make_error(ErrorCode::aborted, "the cluster is fenced, because its standby was promoted");
+  }
+  return {};
+}
+
 // The arrival time is between the sending of a request and its response.
 void SegmentShipper::begin_writes(TimePoint receive_time) {
   const topology::TablePointer& log = context_.catalog.get_view().get_snapshot()->find_batch_log();
@@ -112,7 +128,7 @@ void SegmentShipper::begin_writes(TimePoint receive_time) {
 TimePoint SegmentShipper::add_write(TableId table, messages::WriteOrigin origin, BytesView partition) {
   using enum messages::WriteOrigin;
   const bool is_batch_log = table == batch_log_;
-  const bool is_copy = origin != client && origin != logged_deletion;
+  const bool is_copy = !is_from_client(origin);
   // The replay of a batch first writes its entry to a quorum, as a repair. An idle cluster deletes entries,
   // and a promotion waits for a stream without writes.
   if (is_batch_log && is_copy && (origin != repair || !has_batch_log_entry(partition))) {

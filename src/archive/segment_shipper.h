@@ -32,6 +32,11 @@ class SegmentShipper final : public replica::WriteObserver {
   Task<bool> finish();
   Task<> close() { return tasks_.close(); }
 
+  // Returns false if `stop` is requested before the report of the previous process is consumed.
+  Task<bool> wait_for_previous_report(std::stop_token stop);
+  void refuse_client_writes() { is_fenced_ = true; }
+
+  [[nodiscard]] Result<> check_write(messages::WriteOrigin origin) const override;
   void begin_writes(TimePoint receive_time) override;
   TimePoint add_write(TableId table, messages::WriteOrigin origin, BytesView partition) override;
 
@@ -88,6 +93,7 @@ class SegmentShipper final : public replica::WriteObserver {
       max_creation_time_;  // An upper bound of the cluster time at creation_time_. Set with sealed_time_.
   // The end of the checkpoints and the report that the store had when this process first reached it.
   WallTime stored_end_time_ = WallTime::min();
+  bool is_fenced_ = false;
   bool has_read_previous_report_ = false;
   bool follows_report_ = false;  // The shard has applied no write between report_ and the next segment.
   ShardReport report_;

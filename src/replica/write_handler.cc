@@ -110,7 +110,11 @@ Task<Result<messages::WriteBatchResponse>> WriteHandler::handle_guarded_writes(
       serving = co_await wait_for_replica(batch, index, true);
       observer = begin_observed_writes(admission_, start_time);
     }
-    if (Result<> allowed = serving && guard != nullptr ? (*guard)() : Result<>(); !allowed) {
+    Result<> allowed = serving && guard != nullptr ? (*guard)() : Result<>();
+    if (serving && allowed && observer != nullptr) {
+      allowed = observer->check_write(request.writes[index].origin);
+    }
+    if (!allowed) {
       refuse_write(batch, index, true, std::move(allowed).error());
       continue;
     }

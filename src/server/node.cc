@@ -363,8 +363,15 @@ Task<Result<>> Node::start_replicas(std::stop_token stop) {
   co_await monitor_->get_change_condition().wait_until(is_record_current, stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
   CO_RETURN_IF_ERROR(check_own_record());
-  const auto start_shard = [](Shard& shard, std::stop_token shard_stop) {
-    shard.archive->start();
+  shards_.front()->archive->start();
+  const bool is_fenced = co_await shards_.front()->archive->find_fence_request(stop);
+  const auto start_shard = [is_fenced](Shard& shard, std::stop_token shard_stop) {
+    if (shard.index > 0) {
+      shard.archive->start();
+    }
+    if (is_fenced) {
+      shard.archive->refuse_client_writes();
+    }
     return shard.replicas->start(std::move(shard_stop));
   };
   CO_RETURN_IF_ERROR(co_await run_on_shards(shards_, stop, start_shard));

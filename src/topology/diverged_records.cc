@@ -40,6 +40,7 @@ ClusterRecord merge_cluster(ClusterRecord winner, const ClusterRecord& loser) {
   winner.format = std::ranges::max(winner.format, loser.format, {}, [](const ClusterFormat& format) {
     return std::pair(format.required_version, format.active_version);
   });
+  winner.is_fenced |= loser.is_fenced && winner.continuous_backup == loser.continuous_backup;
   // Clients can have written to a promoted cluster.
   if (winner.standby && loser.standby && winner.standby->restore_job == loser.standby->restore_job &&
       loser.standby->state > winner.standby->state) {

@@ -57,7 +57,7 @@ struct ClusterFormat {
 
 // The identity of the cluster, and the values of which it has one. They share a version and a history.
 struct ClusterRecord {
-  static constexpr std::array earlier_field_counts{6, 7, 9};
+  static constexpr std::array earlier_field_counts{6, 7, 9, 11};
 
   RecordVersion version = 0;
   ClusterId id;
@@ -70,6 +70,7 @@ struct ClusterRecord {
   ClusterFormat format;
   std::optional<StandbyRecord> standby;
   Bytes continuous_backup;  // An encoded archive::StreamSettings, or empty.
+  bool is_fenced = false;   // A standby of continuous_backup was promoted, so no client may write.
 
   [[nodiscard]] bool is_standby() const { return standby && standby->state != StandbyState::promoted; }
   friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;

@@ -7,6 +7,7 @@ namespace {
 
 // Counts the writes of rows that a replica would archive.
 struct ClientWriteCounter final : replica::WriteObserver {
+  [[nodiscard]] Result<> check_write(messages::WriteOrigin /*origin*/) const override { return {}; }
   void begin_writes(TimePoint /*receive_time*/) override {}
   TimePoint add_write(TableId /*table*/, messages::WriteOrigin origin, BytesView partition) override {
     count += origin == messages::WriteOrigin::client && !decode<Partition>(partition)->rows.empty() ? 1 : 0;

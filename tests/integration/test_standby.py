@@ -94,6 +94,17 @@ def test_a_promotion_has_the_last_writes_of_a_stopped_primary(followed_primary, 
     assert connect(standby).execute("SELECT id FROM fleet.devices").one()
 
 
+def test_a_promotion_fences_the_running_primary(followed_primary, connect):
+    primary, standby = followed_primary
+    assert standby.run("promote")["message"] == ""
+    session = connect(primary)
+    with pytest.raises(InvalidRequest, match="is fenced"):
+        session.execute("INSERT INTO fleet.devices (id) VALUES (2)")
+    assert "The cluster is fenced" in run_text_command(primary, "status")
+    primary.run("backup", "continuous", "disable")
+    session.execute("INSERT INTO fleet.devices (id) VALUES (2)")
+
+
 def test_a_promotion_without_evidence_fails(followed_primary):
     primary, standby = followed_primary
     primary.run("backup", "continuous", "disable")

@@ -18,6 +18,23 @@ class Promotion : public Standby {
     EXPECT_THAT(record.message, HasSubstr(cause));
     EXPECT_FALSE(try_statement(second, insert));
   }
+  // Bypasses the check of the CQL server.
+  bool try_write_through(std::size_t node_index) {
+    const RowMap rows = generate_rows(std::ssize(primary.rows), 1, 100);
+    const auto result = primary.run_on_shard(primary.get_shard(node_index), [&](server::Shard& shard) {
+      return test::write_row(shard, primary.schema, rows.begin()->first.first, 0, rows.begin()->second);
+    });
+    if (result) {
+      primary.rows.insert_range(rows);
+    }
+    return result.has_value();
+  }
+  void restart_primary_nodes() {
+    for (std::size_t index = 0; index < 3; ++index) {
+      primary.begin_restart_node(index);
+    }
+    primary.run_until([&] { return primary.list_serving_shards().size() == 6; }, "all nodes serve");
+  }
 };
 
 class PromotionAfterNodeLoss : public Promotion, public testing::WithParamInterface<std::size_t> {};
@@ -52,7 +69,9 @@ TEST_F(Promotion, DoesNotDependOnTheClockOfTheStandby) {
 
 TEST_F(Promotion, DoesNotReuseTheEvidenceOfAnEarlierPromotion) {
   start_standby();
-  expect_lossless_promotion();
+  set_store_read_only(true);  // So the primary is not fenced.
+  EXPECT_EQ(promote().state, StandbyState::promoted);
+  set_store_read_only(false);
   run_statements(second, {"DROP KEYSPACE test_rf3"});
   second.expect_complete(require(try_start_standby()).id);
   primary.write_new_rows(20, 100);
@@ -162,10 +181,7 @@ TEST_F(Promotion, AcceptsTheShutdownOfAPrimaryThatHadLostANode) {
 TEST_F(Promotion, DoesNotAcceptAShutdownThatAStartHasFollowed) {
   start_standby();
   stop_primary_nodes(3);
-  for (std::size_t index = 0; index < 3; ++index) {
-    primary.begin_restart_node(index);
-  }
-  primary.run_until([&] { return primary.list_serving_shards().size() == 6; }, "all nodes serve");
+  restart_primary_nodes();
   primary.write_for(500ms);
   for (std::size_t index = 0; index < 3; ++index) {
     primary.crash_node(index);
@@ -223,6 +239,96 @@ TEST_F(Promotion, DoesNotAcceptAShutdownThatCheckpointsHaveFollowed) {
   wait_for_replay();
   primary.write_new_rows(20, 100);
   expect_lossless_promotion();
+}
+
+TEST_F(Promotion, FencesThePrimaryUntilItsContinuousBackupIsDisabled) {
+  start_standby();
+  expect_lossless_promotion();
+  for (const std::string_view statement : {insert, std::string_view("DROP TABLE test_rf3.events")}) {
+    EXPECT_THAT(try_statement(primary, statement),
+                cql::FailsWithCql(cql::CqlErrorCode::invalid, "is fenced"));
+  }
+  EXPECT_THAT(try_statement(primary, "SELECT * FROM test_rf3.events").value_or(""), HasSubstr("Stale read"));
+  primary.set_store_down(true);
+  primary.restart_node(0);
+  EXPECT_FALSE(try_statement(primary, insert));
+  primary.set_store_down(false);
+  require(primary.call_operator(archive::DisableRequest{}));
+  primary.run_for(1s);
+  EXPECT_TRUE(try_statement(primary, insert));
+}
+
+// The client resumes once the primary has been idle for long enough, and writes for as long as it can.
+TEST_F(Promotion, HasTheWritesThatRaceWithTheFence) {
+  start_standby();
+  const std::string path = test_location + "/" + get_stream_directory(primary.stream, "stops/fence");
+  const StandbyRecord record = promote({}, [&] {
+    if (second.get_store_disk().has_file(path)) {
+      try_write_through(0);
+    }
+  });
+  EXPECT_EQ(record.state, StandbyState::promoted);
+  EXPECT_FALSE(try_write_through(0));
+  EXPECT_FALSE(primary.rows.empty());
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+}
+
+TEST_F(Promotion, FencesACoordinatorThatHasMissedTheFence) {
+  start_standby();
+  const auto set_cut = [this](bool is_cut) {
+    for (const std::size_t index : {0, 1}) {
+      primary.get_simulation().set_link_blocked(primary.get_host(2), primary.get_host(index), is_cut);
+      primary.get_simulation().set_link_blocked(primary.get_host(index), primary.get_host(2), is_cut);
+    }
+  };
+  primary.set_metadata_reachable(2, false);
+  set_cut(true);
+  expect_lossless_promotion();
+  set_cut(false);
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_FALSE(try_write_through(2));
+    primary.run_for(500ms);
+  }
+}
+
+TEST_F(Promotion, FencesAStoppedPrimaryBeforeItsFirstWrite) {
+  start_standby();
+  stop_primary_nodes(3);
+  expect_lossless_promotion();
+  restart_primary_nodes();
+  EXPECT_FALSE(try_write_through(0));
+  primary.run_for(30s);
+  EXPECT_THAT(try_statement(primary, insert), cql::FailsWithCql(cql::CqlErrorCode::invalid, "is fenced"));
+}
+
+TEST_F(Promotion, FencesALostPrimaryThatReturns) {
+  start_standby();
+  for (std::size_t index = 0; index < 3; ++index) {
+    primary.crash_node(index);
+  }
+  EXPECT_EQ(promote({.accepts_data_loss = true}).state, StandbyState::promoted);
+  restart_primary_nodes();
+  EXPECT_FALSE(try_write_through(0));
+}
+
+TEST_F(Promotion, DoesNotFenceAPrimaryThatTakesWrites) {
+  start_standby();
+  const StandbyRecord record =
+      promote({.accepts_data_loss = true}, [this] { primary.write_new_rows(1, 100); });
+  EXPECT_EQ(record.state, StandbyState::promoted);
+  EXPECT_THAT(record.message, HasSubstr("not fenced"));
+  primary.run_for(10s);
+  EXPECT_TRUE(try_statement(primary, insert));
+}
+
+TEST_F(Promotion, SaysThatAStandbyWithoutWriteAccessHasSetNoFence) {
+  start_standby();
+  set_store_read_only(true);
+  expect_refusal("still takes writes", [this] { primary.write_new_rows(1, 100); });
+  const StandbyRecord record = promote();
+  EXPECT_EQ(record.state, StandbyState::promoted);
+  EXPECT_THAT(record.message, testing::AllOf(HasSubstr("not fenced"), HasSubstr("read-only file system")));
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
 }
 
 }  // namespace

@@ -92,7 +92,9 @@ class ReplayFixture : public testing::Test {
   void copy_new_objects() {
     std::vector<std::string> paths = primary.get_store_disk().list_files(test_location);
     std::erase_if(paths, [this](const std::string& path) {
-      return !copied_paths_.insert(path).second && !path.contains("/stops/");
+      return !copied_paths_.insert(path).second &&
+             (!path.contains("/stops/") || primary.get_store_disk().get_file_contents(path).value_or("") ==
+                                               second.get_store_disk().get_file_contents(path).value_or(""));
     });
     std::ranges::stable_partition(paths,
                                   [](const std::string& path) { return !path.contains("/checkpoints-"); });

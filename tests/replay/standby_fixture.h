@@ -36,11 +36,35 @@ class Standby : public ReplayFixture {
       primary.run_for(1s);
       step();
       if (receives_objects) {
+        copy_fence_request();
         copy_new_objects();
       }
       record = require(second.call_operator(request));
     }
+    copy_fence_request();
     return record;
+  }
+  // The only object that goes from the standby to the primary, which can be stopped.
+  void copy_fence_request() {
+    const std::vector<std::string> paths = second.get_store_disk().list_files(test_location);
+    const auto request =
+        std::ranges::find_if(paths, [](const std::string& path) { return path.ends_with("/stops/fence"); });
+    if (request == paths.end() || primary.get_store_disk().has_file(*request)) {
+      return;
+    }
+    const std::string& path = *request;
+    auto& process = primary.get_simulation().start_process("10.98.0.1");
+    FileSystem& file_system = process.mount_disk(primary.get_store_disk());
+    require(primary.get_simulation().run(process.get_runtime().executor, [&] {
+      return write_file_atomically(file_system, path,
+                                   require(second.get_store_disk().get_file_contents(path)));
+    }));
+  }
+  void set_store_read_only(bool is_read_only) {
+    second.get_store_disk().set_fault_hook([is_read_only](std::string_view, const std::string& path) {
+      return is_read_only && path.contains("/temporary") ? make_error(ErrorCode::io, "read-only file system")
+                                                         : Result<>();
+    });
   }
   void expect_lossless_promotion() {
     const StandbyRecord record = promote();

@@ -33,7 +33,9 @@ TEST_F(Standby, RefusesChangesAndMarksReadsUntilItIsPromoted) {
   primary.write_new_rows(20, 100);
   const WallTime watermark = primary.run_until_archived();
   copy_new_objects();
+  set_store_read_only(true);  // So the primary is not fenced.
   const StandbyRecord record = promote();
+  set_store_read_only(false);
   EXPECT_EQ(record.state, StandbyState::promoted);
   EXPECT_GE(record.replayed_time, watermark);
   EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);

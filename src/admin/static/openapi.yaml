@@ -50,6 +50,7 @@ components:
         datacenter: *text
         role: {enum: [primary, standby]}
         standby: *standby
+        is_fenced: {type: boolean, description: "Its standby was promoted, so it refuses writes."}
         is_balancer_paused: *flag
         is_compaction_paused: *flag
         is_upload_paused: *flag

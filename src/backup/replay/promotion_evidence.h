@@ -1,9 +1,10 @@
-// Decides whether a standby has every write that its primary had acknowledged when the promotion began. Only
-// the primary's objects prove that, in the primary's own time: neither silence nor the standby's clock does.
+// Decides whether a standby has every write that its primary has acknowledged. Only the primary's objects
+// prove that, in the primary's own time: neither silence nor the standby's clock does. It fences a primary
+// that is idle, stopped or declared lost, but none that is seen to go on without the standby.
 // One object serves one promotion on one leader. Single shard.
 #pragma once
 
-#include "backup/stream/stream_objects.h"
+#include "backup/replay/fence_request.h"
 
 namespace tabletdb::backup {
 
@@ -13,6 +14,7 @@ struct ReplayEnd {
   WallTime last_arrival_time;   // An upper bound, for the writes in the segments that it has read.
   Duration silence_duration{};  // For which the store was readable, and had no new checkpoint.
   std::string gap_description;  // Empty unless a gap follows.
+  TimePoint time;               // Of this node.
 };
 
 class PromotionEvidence {
@@ -24,9 +26,15 @@ class PromotionEvidence {
   // Returns nothing while evidence can still appear, an empty string if the replay is complete, and otherwise
   // why writes can be missing.
   Task<Result<std::optional<std::string>>> find_verdict(ObjectStore& store, StreamId stream, ReplayEnd end,
-                                                        bool accepts_data_loss, std::stop_token stop) const;
+                                                        bool accepts_data_loss, std::stop_token stop);
+  [[nodiscard]] const FenceRequest& get_fence() const { return fence_; }
 
  private:
+  // Requests the fence, and returns a verdict as above. REQUIRES: the primary runs without clients.
+  Task<Result<std::optional<std::string>>> fence_idle_primary(ObjectStore& store, StreamId stream,
+                                                              const ReplayEnd& end, std::stop_token stop);
+
+  FenceRequest fence_;
   std::optional<WallTime> initial_watermark_;
   std::optional<WallTime> target_time_;  // Follows the start of the promotion.
   // The end of the first checkpoint that would have given target_time_, if it had a creation time.

@@ -121,6 +121,9 @@ class StandbyFollower {
   void refuse_promotion(StandbyRecord& next, std::string_view cause) {
     refusal_ = fmt::format("the promotion was refused at the replayed time {}, because {}",
                            format_wall_time(*next.replayed_time), cause);
+    if (evidence_->get_fence().get_send_time()) {
+      refusal_ += ". The primary was asked to refuse writes, until its continuous backup is disabled";
+    }
     refusal_end_time_ = context_.get_time() + refusal_message_duration;
     next.state = StandbyState::following;
     next.accepts_data_loss = false;
@@ -167,7 +170,8 @@ class StandbyFollower {
       evidence_->add_checkpoints(names);
     }
     if (evidence_ && !has_more) {
-      const ReplayEnd end{step.end, last_arrival_time_, listing_time - silence_start_time_, next.message};
+      const ReplayEnd end{step.end, last_arrival_time_, listing_time - silence_start_time_, next.message,
+                          listing_time};
       CO_RETURN_IF_ERROR(co_await advance_promotion(*store, end, next, stop));
     } else if (names.empty() && context_.get_wall_time() > start + max_checkpoint_delay) {
       CO_ASSIGN_OR_RETURN(next.message, co_await describe_silent_stream(*store, stream_, stop));
@@ -184,7 +188,13 @@ class StandbyFollower {
       next.message = "waiting for the primary to show that nothing is missing";
     } else if (verdict->empty() || standby_.accepts_data_loss) {
       next.state = StandbyState::promoted;
+      const std::string& fence_failure = evidence_->get_fence().get_failure_cause();
       next.message = verdict->empty() ? "" : "later writes can be missing, because " + *verdict;
+      if (!evidence_->get_fence().get_send_time()) {
+        next.message +=
+            fmt::format("{}the old primary is not fenced, so stop it{}{}", verdict->empty() ? "" : "; ",
+                        fence_failure.empty() ? "" : ": ", fence_failure);
+      }
     } else {
       refuse_promotion(
           next, fmt::format("{}. `promote {}` takes writes without the later ones of the primary", *verdict,

@@ -8,19 +8,6 @@
 
 namespace tabletdb::backup {
 
-namespace {
-
-Task<Result<bool>> is_stream_disabled(ObjectStore& store, StreamId stream, std::stop_token stop) {
-  const Result<std::uint64_t> size =
-      co_await store.get_object_size(get_disabled_key(stream), std::move(stop));
-  if (!size && size.error().code != ErrorCode::not_found) {
-    co_return std::unexpected(size.error());
-  }
-  co_return size.has_value();
-}
-
-}  // namespace
-
 Task<Result<std::string>> describe_stream_end(ObjectStore& store, StreamId stream, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto streams, co_await list_streams(store, stop, DamagedEntries::skip));
   const auto own = std::ranges::find(streams, stream, &StreamInfo::id);
@@ -30,14 +17,15 @@ Task<Result<std::string>> describe_stream_end(ObjectStore& store, StreamId strea
     }
     // A correction of the clocks leaves a disabled stream that starts later, and a failed `enable` one that
     // this stream has outlasted.
-    CO_ASSIGN_OR_RETURN(const bool is_later_disabled, co_await is_stream_disabled(store, later.id, stop));
+    CO_ASSIGN_OR_RETURN(const bool is_later_disabled,
+                        co_await has_object(store, get_disabled_key(later.id), stop));
     CO_ASSIGN_OR_RETURN(const auto watermark, co_await find_watermark(store, stream, stop));
     if (!is_later_disabled && watermark < later.start_time + max_arrival_spread) {
       co_return fmt::format("the continuous backup was enabled again at {}",
                             format_wall_time(later.start_time));
     }
   }
-  CO_ASSIGN_OR_RETURN(const bool is_disabled, co_await is_stream_disabled(store, stream, stop));
+  CO_ASSIGN_OR_RETURN(const bool is_disabled, co_await has_object(store, get_disabled_key(stream), stop));
   co_return is_disabled ? "the continuous backup was disabled" : "";
 }
 

@@ -54,6 +54,12 @@ std::string get_shutdown_key(StreamId stream) { return get_stream_directory(stre
 
 std::string get_disabled_key(StreamId stream) { return get_stream_directory(stream, "stops/disabled"); }
 
+std::string get_fence_support_key(StreamId stream) { return get_stream_directory(stream, "stops/fenceable"); }
+
+std::string get_fence_request_key(StreamId stream) { return get_stream_directory(stream, "stops/fence"); }
+
+std::string get_fence_key(StreamId stream) { return get_stream_directory(stream, "stops/fenced"); }
+
 std::string get_schema_copy_key(const std::string& key) { return key + ".copy"; }
 
 std::string get_checkpoint_copy_key(std::string key) {
@@ -62,6 +68,14 @@ std::string get_checkpoint_copy_key(std::string key) {
   char& digit = key[std::min(key.find_first_of("-.", nonce_start), key.size()) - 1];
   digit = digits[(digits.find(digit) ^ 1) % digits.size()];
   return key;
+}
+
+Task<Result<bool>> has_object(ObjectStore& store, std::string key, std::stop_token stop) {
+  const Result<std::uint64_t> size = co_await store.get_object_size(std::move(key), std::move(stop));
+  if (!size && size.error().code != ErrorCode::not_found) {
+    co_return std::unexpected(size.error());
+  }
+  co_return size.has_value();
 }
 
 std::string get_hour_key(StreamId stream, Hour hour) {

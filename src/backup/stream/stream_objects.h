@@ -10,6 +10,9 @@
 //   archive/STREAM/stops/NODE-SHARD                         the last report of a shard that has shut down
 //   archive/STREAM/stops/shutdown                           StreamShutdown
 //   archive/STREAM/stops/disabled                           empty; the stream has ended
+//   archive/STREAM/stops/fenceable                          empty; the cluster obeys `fence`
+//   archive/STREAM/stops/fence                              empty; from a standby that is being promoted
+//   archive/STREAM/stops/fenced                             StreamFence
 // All but those in stops are written with only one content. Times are in microseconds, and hours since the
 // epoch.
 #pragma once
@@ -123,6 +126,13 @@ struct StreamShutdown {
   std::map<std::string, std::uint64_t> report_hashes;  // XXH3 of the contents, by key.
 };
 
+// The cluster acknowledges no write that the checkpoints up to `end_time` lack, until the stream is disabled.
+struct StreamFence {
+  static constexpr FormatVersion first_format_version = 5;
+
+  WallTime end_time;
+};
+
 // What the key of a checkpoint says.
 struct CheckpointName {
   std::string key;
@@ -143,6 +153,9 @@ inline constexpr std::string_view streams_directory = "archive/streams";
 [[nodiscard]] std::string get_unknown_schema_key(StreamId stream);
 [[nodiscard]] std::string get_shutdown_key(StreamId stream);
 [[nodiscard]] std::string get_disabled_key(StreamId stream);
+[[nodiscard]] std::string get_fence_support_key(StreamId stream);
+[[nodiscard]] std::string get_fence_request_key(StreamId stream);
+[[nodiscard]] std::string get_fence_key(StreamId stream);
 [[nodiscard]] std::string get_schema_copy_key(const std::string& key);
 // Maps the key of either copy to that of the other. REQUIRES: parse_checkpoint_key() accepts `key`.
 [[nodiscard]] std::string get_checkpoint_copy_key(std::string key);
@@ -158,6 +171,7 @@ inline constexpr std::string_view streams_directory = "archive/streams";
 Task<Result<>> write_compressed_object(ObjectStore& store, std::string key, Bytes contents,
                                        std::stop_token stop);
 Task<Result<Bytes>> read_compressed_object(ObjectStore& store, std::string key, std::stop_token stop);
+Task<Result<bool>> has_object(ObjectStore& store, std::string key, std::stop_token stop);
 
 template <typename T>
 Task<Result<>> write_archive_object(ObjectStore& store, std::string key, const T& value,

@@ -1,0 +1,26 @@
+# The old primary took writes after a switchover (O4, CB9)
+
+**Found by** a review of the standby, and shown by an independent check: a client wrote every 8 s, `promote` succeeded, and 1 of 5 rows was missing. [Longer silence](promotion-needs-evidence.md) only moved that limit.
+
+**Cause.** Nothing went from the standby to the primary.
+
+| Option | Verdict |
+|---|---|
+| Fence at the start of `promote` | A mistaken command, or a drill, would stop a primary that serves clients |
+| Give the old primary the role of a standby | That role also holds back purges and follows a stream |
+| Refuse writes only in the CQL server | A coordinator that is cut off from etcd and the leader would still reach a quorum later |
+| Take writes only under a lease from the store | An outage of the store would stop the database |
+| **Fence after the evidence of an idle primary, in the replicas, and wait for its confirmation** | Chosen |
+
+**Fix.** The [protocol](../docs/internals/continuous-backup.md#promotion) has three objects: the primary announces that it obeys, the standby requests, and the primary confirms with a time. Without the announcement, a request to a primary of format
+version 4 would take effect at its finalization, long after. No request is withdrawn, because a starting node may have read it. A schema statement that ends after the fence gets `WriteTimeout`, since no replica checks it.
+
+`--accept-data-loss` also fences a silent primary, without waiting. It does not fence one that goes on: that is a drill, or the documented way to rebuild a standby after a gap.
+
+**Tests:** `Promotion.Fences*`, `HasTheWritesThatRaceWithTheFence`, `DoesNotFence*`, `SaysThat*`, and `test_a_promotion_fences_the_running_primary`.
+`DoesNotReuseTheEvidenceOfAnEarlierPromotion` writes to the primary after a promotion, so its first standby now has only read access.
+
+**Cost.** A switchover takes about 10 s longer. The leader sends one `HEAD` in 2 s. A node with a continuous backup starts after a few requests to the store, or 3 s later if that is down. Each replicated write has one more virtual call.
+
+**What cannot be fixed.** A stopped primary starts without the store. Its disks, its etcd and its failing requests are the same whether or not a standby was promoted meanwhile, and if none was, it must serve, because a backup never takes the database down.
+It is fenced when it reaches the store. A standby with read access sends nothing, so there `promote` can only require an idle primary, and says that it has set no fence.
