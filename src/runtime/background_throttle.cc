@@ -16,8 +16,16 @@ constexpr Duration max_late_latency = 500ms;
 constexpr double late_latency_margin = 1.5;
 constexpr double late_latency_growth = 1.2;
 constexpr double late_latency_decay = 0.98;
-// For this many periods at max_level, requests can still wait for background work that has already started.
-constexpr std::uint64_t backlog_period_count = 8;
+// Late requests take every shard that is short of CPU to max_level in four periods. For eight more, they can
+// still wait for background work that has already started.
+constexpr int backlog_period_count = 12;
+// A period below the margin of late_latency_ cancels this many late ones, so one dip does not restart that
+// count.
+constexpr int prompt_period_weight = 2;
+// late_latency_ stops growing after four periods below its margin.
+constexpr int max_late_period_count = backlog_period_count + (4 * prompt_period_weight);
+// It decays after this many periods below its margin, so it follows the peaks of a latency that varies.
+constexpr int min_decay_period_count = 8;
 constexpr std::uint64_t late_fraction_divisor = 4;
 constexpr std::uint64_t min_late_request_count = 2;
 // Bridges a period without samples.
@@ -29,6 +37,8 @@ constexpr Duration max_mean_cpu_delay = 1ms;
 constexpr int min_idle_time_divisor = 10;
 // Or if the shard waits for other threads for over its running time divided by this: they use its idle time.
 constexpr int max_waiting_time_divisor = 2;
+// That wait must also exceed a period divided by this. A shard that runs only briefly waits at each wake-up.
+constexpr int min_waiting_period_divisor = 10;
 // The floor is reached in under a second, and left in three.
 constexpr int level_increment = 2;
 constexpr Duration level_decrement_interval = 500ms;
@@ -49,6 +59,10 @@ constexpr Duration max_cpu_debt = 50ms;
 constexpr Duration credit_check_interval = 20ms;
 // Far below the timeouts of the calls that wait.
 constexpr Duration max_cpu_wait = 1s;
+
+bool is_significant(std::uint64_t late_count, std::uint64_t total_count, std::uint64_t min_count) {
+  return late_count >= std::max(min_count, total_count / late_fraction_divisor);
+}
 
 }  // namespace
 
@@ -86,11 +100,18 @@ Duration BackgroundThrottle::get_job_interval() {
   return get_level() == 0 ? Duration() : max_job_interval / (1 << (max_level - level_));
 }
 
-// Latency that remains at max_level has another cause than background work, such as a congested network.
-void BackgroundThrottle::update_late_latency() {
-  const bool is_almost_late = std::exchange(almost_late_count_, 0) >=
-                              std::max(min_late_request_count, requests_.total_count / late_fraction_divisor);
-  if (is_almost_late && floor_period_count_ <= backlog_period_count) {
+// Latency that remains at max_level has another cause than background work, such as a congested network. The
+// level of this shard is irrelevant: its late requests throttle the shards that it calls, even if it is idle.
+void BackgroundThrottle::update_late_latency(bool is_late) {
+  const bool is_almost_late =
+      is_significant(std::exchange(almost_late_count_, 0), requests_.total_count, min_late_request_count);
+  if (is_late || !is_almost_late) {
+    late_period_count_ =
+        std::clamp(late_period_count_ + (is_late ? 1 : -prompt_period_weight), 0, max_late_period_count);
+  }
+  low_period_count_ = is_almost_late ? 0 : std::min(low_period_count_ + 1, min_decay_period_count);
+  if (is_almost_late ? late_period_count_ <= backlog_period_count
+                     : low_period_count_ < min_decay_period_count) {
     return;
   }
   const double factor = is_almost_late ? late_latency_growth : late_latency_decay;
@@ -103,13 +124,11 @@ void BackgroundThrottle::update_level() {
   if (now < period_start_time_ + control_period) {
     return;
   }
-  floor_period_count_ = level_ == max_level ? floor_period_count_ + 1 : 0;
-  update_late_latency();
+  update_late_latency(is_significant(requests_.late_count, requests_.total_count, min_late_request_count));
   // A period with enough samples replaces the earlier result, so one stall counts only once.
   const auto update_lateness = [now](SampleCounts& counts, std::uint64_t min_count, TimePoint& end_time) {
     if (const auto [total_count, late_count] = std::exchange(counts, {}); total_count >= min_count) {
-      const bool is_late = late_count >= std::max(min_count, total_count / late_fraction_divisor);
-      end_time = is_late ? now + lateness_validity : now;
+      end_time = is_significant(late_count, total_count, min_count) ? now + lateness_validity : now;
     }
   };
   update_lateness(requests_, min_late_request_count, late_requests_end_time_);
@@ -119,7 +138,8 @@ void BackgroundThrottle::update_level() {
   const Duration period = now - period_start_time_;
   const Duration running_time = core_usage.running_time - period_start_core_usage_.running_time;
   const Duration waiting_time = core_usage.waiting_time - period_start_core_usage_.waiting_time;
-  const bool is_core_shared = waiting_time > running_time / max_waiting_time_divisor;
+  const bool is_core_shared =
+      waiting_time > std::max(running_time / max_waiting_time_divisor, period / min_waiting_period_divisor);
   const bool is_saturated = period - running_time - waiting_time < period / min_idle_time_divisor;
   const bool is_short_of_cpu =
       (is_core_shared || is_saturated) &&

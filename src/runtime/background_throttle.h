@@ -59,7 +59,7 @@ class BackgroundThrottle {
     Semaphore head{1};
   };
 
-  void update_late_latency();
+  void update_late_latency(bool is_late);
   void update_level();
   void update_credits();
 
@@ -67,7 +67,8 @@ class BackgroundThrottle {
   int level_ = 0;
   bool was_core_shared_ = false;  // When the level last rose.
   Duration active_time_{};
-  std::uint64_t floor_period_count_ = 0;  // The periods at max_level in a row.
+  int late_period_count_ = 0;  // Rises in each period with late requests, and falls in the others.
+  int low_period_count_ = 0;   // The periods in a row in which few requests were almost late.
   Duration late_latency_;
   std::uint64_t almost_late_count_ = 0;  // The requests of this period within the margin of late_latency_.
   TimePoint level_change_time_;

@@ -26,11 +26,11 @@ class BackgroundThrottleTest : public testing::Test {
     simulation.run(simulation.get_executor(), [this] { return neighbor_tasks.close(); });
   }
 
-  // Each request takes ten steps, and is reported with request_latency.
-  void start_requests() {
-    tasks.spawn([this]() -> Task<> {
-      while (co_await sleep_for(5ms, tasks.get_stop_token())) {
-        for (int step = 1; step < 10; ++step) {
+  // Each request takes request_step_count steps, and is reported with request_latency.
+  void start_requests(Duration interval = 5ms) {
+    tasks.spawn([this, interval]() -> Task<> {
+      while (co_await sleep_for(interval, tasks.get_stop_token())) {
+        for (int step = 1; step < request_step_count; ++step) {
           co_await yield();
         }
         throttle.record_request(request_latency);
@@ -72,6 +72,7 @@ class BackgroundThrottleTest : public testing::Test {
   TaskGroup neighbor_tasks{simulation.get_executor()};
   // Is late also if it does not fall at the floor.
   Duration request_latency = 1s;
+  int request_step_count = 10;
 };
 
 TEST_F(BackgroundThrottleTest, IsInactiveWhileLateRequestsDoNotWaitForTheCpu) {
@@ -92,6 +93,19 @@ TEST_F(BackgroundThrottleTest, IsInactiveWhileADelayedShardHasIdleTime) {
   }
   const CpuUsage& usage = runtime.executor.get_cpu_usage();
   ASSERT_GT(usage.total_delay / usage.delay_sample_count, 1500us);
+  EXPECT_TRUE(throttle.has_late_requests());
+  EXPECT_EQ(throttle.get_active_time(), 0s);
+}
+
+// The shard waits for the core for ten times as long as it runs, but is idle for most of the time.
+TEST_F(BackgroundThrottleTest, IsInactiveWhileAShardOnASharedCoreIsMostlyIdle) {
+  simulation.set_step_duration(150us);
+  request_step_count = 1;
+  start_requests(110ms);
+  start_neighbors();
+  simulation.run_for(10s);
+  const CpuUsage& usage = runtime.executor.get_cpu_usage();
+  ASSERT_GT(usage.total_delay / usage.delay_sample_count, 1ms);
   EXPECT_TRUE(throttle.has_late_requests());
   EXPECT_EQ(throttle.get_active_time(), 0s);
 }
@@ -129,6 +143,37 @@ TEST_F(BackgroundThrottleTest, LeavesTheFloorIfTheLatencyHasAnotherCause) {
   request_latency = 200ms;
   simulation.run_for(2s);
   EXPECT_EQ(throttle.get_level(), BackgroundThrottle::max_level);
+}
+
+// Otherwise it would keep every shard that it calls, and that is short of CPU, at the floor.
+TEST_F(BackgroundThrottleTest, StopsReportingAConstantLatencyWithoutBeingThrottled) {
+  request_latency = 100ms;
+  start_requests();
+  simulation.run_for(2s);
+  EXPECT_TRUE(throttle.has_late_requests());
+  simulation.run_for(4s);
+  EXPECT_FALSE(simulation.run_until([&] { return throttle.has_late_requests(); }, 60s));
+  EXPECT_EQ(throttle.get_active_time(), 0s);
+
+  request_latency = 200ms;
+  EXPECT_TRUE(simulation.run_until([&] { return throttle.has_late_requests(); }, 1s));
+}
+
+TEST_F(BackgroundThrottleTest, LeavesTheFloorIfALatencyWithAnotherCauseVaries) {
+  start_requests();
+  start_neighbors();
+  const auto run_cycles = [&](int cycle_count) {
+    for (int index = 0; index < cycle_count; ++index) {
+      for (const Duration latency : {80ms, 120ms, 70ms, 110ms, 60ms}) {
+        request_latency = latency;
+        simulation.run_for(300ms);
+      }
+    }
+  };
+  run_cycles(10);
+  const Duration active_time = throttle.get_active_time();
+  run_cycles(60);
+  EXPECT_EQ(throttle.get_active_time(), active_time);
 }
 
 TEST_F(BackgroundThrottleTest, StaysActiveIfTheFloorLowersTheLatency) {
