@@ -28,6 +28,10 @@ class File {
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) = 0;
+  // read() that bypasses the cache, which takes a fraction of the CPU time for bytes that are not cached.
+  virtual Task<Result<Bytes>> read_directly(std::uint64_t offset, std::size_t size) {
+    return read(offset, size);
+  }
   // The bytes of the range that a read would take from the device. Does not block.
   [[nodiscard]] virtual std::uint64_t count_uncached_bytes(std::uint64_t /*offset*/,
                                                            std::uint64_t size) const {

@@ -1,6 +1,7 @@
 // Moves and rebuilds over links and disks of limited bandwidth. All times are simulated.
 #include "replica/transfer/snapshot_io.h"
 #include "replica/transfer/transfer_messages.h"
+#include "runtime/disk/disk_scheduler.h"
 #include "tests/replica/scenario.h"
 
 namespace tabletdb::test {
@@ -344,6 +345,18 @@ TEST_F(Transfer, ReceivesTheRowsOfAComparisonWithinTheWindow) {
   begin_rebuild(0, 0);
   measure_transfers(1);
   EXPECT_LT(std::ranges::max(queue_delays), 5ms);
+  verify_destination(0);
+}
+
+// The extents that this link allows are about a tenth of a block.
+TEST_F(Transfer, ReadsEachBlockOnceFromTheDiskOfTheSource) {
+  create_tables(1, 8 * mebibyte);
+  begin_move(0, 0);
+  measure_transfers(1);
+  const DiskStatistics statistics = cluster.get_shard(0).runtime.disk_scheduler.get_statistics();
+  const DiskCost cost = statistics.classes[std::to_underlying(SchedulingClass::streaming)].cost;
+  EXPECT_NEAR(cost.bytes, tablet_bytes, tablet_bytes / 20);
+  EXPECT_LT(cost.operations, 3 * tablet_bytes / replica::max_transfer_read_bytes);
   verify_destination(0);
 }
 

@@ -25,6 +25,17 @@ class FileSystemContractTest : public test::EnvironmentTest {
     co_return (co_await file_system.open_file(root + name, mode)).value();
   }
 
+  // Returns the contents of "/file".
+  Task<Bytes> write_uncached_file(Random& random) {
+    Bytes contents((3 * mebibyte) + 100, '\0');
+    std::ranges::generate(contents, std::ref(random));
+    const auto output = co_await open_file("/file", OpenMode::create_new);
+    EXPECT_TRUE(co_await output->write(0, contents));
+    EXPECT_TRUE(co_await output->write_back(0, contents.size(), PageRetention::evict));
+    co_await output->close();
+    co_return contents;
+  }
+
   FileSystem& file_system = runtime.file_system;
   std::string root = testing::TempDir() + "tabletdb-file-system-XXXXXX";
 };
@@ -60,12 +71,7 @@ TEST_P(FileSystemContractTest, RandomReadsAndWritesMatchModel) {
 TEST_P(FileSystemContractTest, BackgroundReadsReturnTheContentsAndAreFreeIfCached) {
   run([&]() -> Task<> {
     Random random(1);
-    Bytes contents((3 * mebibyte) + 100, '\0');
-    std::ranges::generate(contents, std::ref(random));
-    const auto output = co_await open_file("/file", OpenMode::create_new);
-    EXPECT_TRUE(co_await output->write(0, contents));
-    EXPECT_TRUE(co_await output->write_back(0, contents.size(), PageRetention::evict));
-    co_await output->close();
+    const Bytes contents = co_await write_uncached_file(random);
     const auto file = co_await open_file("/file", OpenMode::read);
     const auto check_read = [&](std::uint64_t offset, std::size_t size) -> Task<> {
       const Result<Bytes> bytes = co_await run_in_class(SchedulingClass::backup, file->read(offset, size));
@@ -83,6 +89,28 @@ TEST_P(FileSystemContractTest, BackgroundReadsReturnTheContentsAndAreFreeIfCache
     co_await check_read(1, 4 * mebibyte);
     co_await check_read(contents.size() - 1, 10);
     co_await check_read(UINT64_MAX, 10);
+  });
+}
+
+TEST_P(FileSystemContractTest, DirectReadsReturnTheContentsAndCacheNothing) {
+  run([&]() -> Task<> {
+    Random random(1);
+    const Bytes contents = co_await write_uncached_file(random);
+    const auto file = co_await open_file("/file", OpenMode::read);
+    const auto check_read = [&](std::uint64_t offset, std::size_t size) -> Task<> {
+      const Result<Bytes> bytes =
+          co_await run_in_class(SchedulingClass::streaming, file->read_directly(offset, size));
+      EXPECT_TRUE(bytes == contents.substr(std::min(offset, contents.size()), size)) << offset;
+    };
+    const std::uint64_t uncached_bytes = file->count_uncached_bytes(0, contents.size());
+    co_await check_read(0, contents.size());
+    for (int round = 0; round < 50; ++round) {
+      const std::uint64_t offset = random() % contents.size();
+      co_await check_read(offset, random() % std::min(contents.size() - offset, 300 * kibibyte));
+    }
+    EXPECT_GE(file->count_uncached_bytes(0, contents.size()), uncached_bytes);
+    co_await check_read(contents.size() - 10, 5000);
+    co_await check_read(contents.size() + 10, 5000);
   });
 }
 

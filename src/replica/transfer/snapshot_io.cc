@@ -74,16 +74,6 @@ Task<Result<>> for_each_until_failure(std::size_t count, std::size_t concurrency
   co_return co_await for_each_concurrently(std::views::iota(0UZ, count), concurrency, run_step);
 }
 
-Task<Result<Bytes>> read_extent(const storage::FilePin& file, std::uint64_t offset,
-                                std::uint64_t size_bytes) {
-  CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file.read(offset, size_bytes));
-  if (bytes.size() != size_bytes) {
-    co_return make_error(ErrorCode::corruption, "{} is shorter than its recorded size of {} bytes",
-                         file.get_path(), file.get_info().size_bytes);
-  }
-  co_return bytes;
-}
-
 Task<Result<MutationBatch>> read_chunks(std::unique_ptr<storage::PartitionStream>& stream,
                                         std::size_t size_bytes) {
   MutationBatch batch;

@@ -7,9 +7,6 @@
 
 namespace tabletdb::replica {
 
-// Fails with `corruption` unless the file has all `size_bytes` bytes.
-Task<Result<Bytes>> read_extent(const storage::FilePin& file, std::uint64_t offset, std::uint64_t size_bytes);
-
 // Raises the fence of `replica` to that of its source. It precedes the source's mutations, so that they get
 // an epoch no lower than at the source.
 Task<Result<>> adopt_fence(storage::TabletReplica& replica, std::uint64_t fence);

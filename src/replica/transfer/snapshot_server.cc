@@ -123,8 +123,6 @@ Task<Result<FileExtent>> SnapshotServer::handle_read_file(ReadFileRequest reques
       const std::uint64_t size_bytes,
       co_await stream_limiter_.acquire(request.kind, std::min(request.size_bytes, max_transfer_read_bytes),
                                        context.stop, context.deadline - (transfer_call_timeout / 2)));
-  CO_ASSIGN_OR_RETURN(const auto permit,
-                      co_await disk_read_bytes_.acquire(size_bytes, context.stop, context.deadline));
   const auto file = shard_.storage.get_file_registry().try_pin(request.file, storage::FileHolder::reader);
   if (!file) {
     co_return make_error(ErrorCode::not_found, "the source has no file {}", request.file);
@@ -134,7 +132,8 @@ Task<Result<FileExtent>> SnapshotServer::handle_read_file(ReadFileRequest reques
     co_return make_error(ErrorCode::invalid_argument, "file {} of {} bytes has no {} bytes at offset {}",
                          request.file, file_bytes, size_bytes, request.offset);
   }
-  CO_ASSIGN_OR_RETURN(Bytes bytes, co_await read_extent(*file, request.offset, size_bytes));
+  CO_ASSIGN_OR_RETURN(Bytes bytes, co_await extent_reader_.read_extent(*file, request.offset, size_bytes,
+                                                                       context.stop, context.deadline));
   co_return FileExtent{std::move(bytes), shard_.get_time() - start_time};
 }
 
@@ -198,6 +197,9 @@ Task<> SnapshotServer::run_session(SnapshotId snapshot, SessionPointer session) 
     co_await sleep_for(session_check_interval, session->closed.get_token());
   }
   sessions_.erase(snapshot);
+  if (sessions_.empty()) {
+    extent_reader_.discard_buffers();
+  }
 }
 
 }  // namespace tabletdb::replica

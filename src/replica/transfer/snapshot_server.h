@@ -7,6 +7,7 @@
 #include <map>
 
 #include "replica/admission.h"
+#include "replica/transfer/extent_reader.h"
 #include "replica/transfer/stream_limiter.h"
 #include "replica/transfer/transfer_messages.h"
 #include "runtime/task_group.h"
@@ -42,8 +43,7 @@ class SnapshotServer {
   ReplicaContext shard_;
   Admission& admission_;
   StreamLimiter& stream_limiter_;
-  // The bytes that transfers may have in the device's queue, in front of the commit log and of client reads.
-  Semaphore disk_read_bytes_{mebibyte};
+  ExtentReader extent_reader_;
   std::map<SnapshotId, SessionPointer> sessions_;
   TaskGroup tasks_;
 };

@@ -18,6 +18,7 @@ constexpr std::uint64_t background_read_ahead_bytes = 256 * kibibyte;
 constexpr std::size_t write_back_piece_concurrency = 8;
 
 enum class LatencyUse : std::uint8_t { sample, ignore };
+enum class ReadPath : std::uint8_t { cached, direct };
 
 // Awaits `operation`, which has not started, once the scheduler has admitted it.
 template <typename T>
@@ -53,9 +54,13 @@ class ScheduledFile final : public File {
     if (context.scheduling_class == SchedulingClass::foreground) {
       scheduler_.record_client_activity(context.executor->get_time());
     } else if (file_->count_uncached_bytes(offset, size) > 0) {
-      co_return co_await read_in_pieces(offset, size);
+      co_return co_await read_in_pieces(offset, size, ReadPath::cached);
     }
     co_return co_await file_->read(offset, size);
+  }
+
+  Task<Result<Bytes>> read_directly(std::uint64_t offset, std::size_t size) override {
+    return read_in_pieces(offset, size, ReadPath::direct);
   }
 
   Task<Result<>> write(std::uint64_t offset, BytesView bytes) override {
@@ -145,19 +150,15 @@ class ScheduledFile final : public File {
                                              write_back_piece_concurrency, write_back_piece);
   }
 
-  Task<Result<Bytes>> read_in_pieces(std::uint64_t offset, std::size_t size) {
+  Task<Result<Bytes>> read_in_pieces(std::uint64_t offset, std::size_t size, ReadPath path) {
     Bytes bytes;
     while (bytes.size() < size) {
-      const std::uint64_t request_bytes = scheduler_.get_request_bytes();
+      const std::uint64_t piece_bytes = std::min(scheduler_.get_request_bytes(), size - bytes.size());
       const std::uint64_t piece_offset = offset + bytes.size();
-      const std::uint64_t piece_bytes = std::min(request_bytes, size - bytes.size());
-      const std::uint64_t loaded_bytes =
-          std::max(piece_bytes, std::min(request_bytes, background_read_ahead_bytes));
-      const DiskCost cost{file_->count_uncached_bytes(piece_offset, loaded_bytes), 1};
-      CO_ASSIGN_OR_RETURN(
-          Bytes piece,
-          co_await run_request(scheduler_, stalls_, {cost, &window_, DiskDirection::read}, LatencyUse::sample,
-                               read_piece(piece_offset, piece_bytes, loaded_bytes)));
+      auto reading = path == ReadPath::direct
+                         ? run_read(piece_bytes, file_->read_directly(piece_offset, piece_bytes))
+                         : read_with_read_ahead(piece_offset, piece_bytes);
+      CO_ASSIGN_OR_RETURN(Bytes piece, co_await reading);
       const bool is_at_end = piece.size() < piece_bytes;
       bytes = bytes.empty() ? std::move(piece) : std::move(bytes) + piece;
       if (is_at_end) {
@@ -167,8 +168,20 @@ class ScheduledFile final : public File {
     co_return bytes;
   }
 
+  Task<Result<Bytes>> run_read(std::uint64_t loaded_bytes, Task<Result<Bytes>> operation) {
+    return run_request(scheduler_, stalls_, {{loaded_bytes, 1}, &window_, DiskDirection::read},
+                       LatencyUse::sample, std::move(operation));
+  }
+
+  Task<Result<Bytes>> read_with_read_ahead(std::uint64_t offset, std::size_t size) {
+    const std::uint64_t loaded_bytes =
+        std::max(size, std::min(scheduler_.get_request_bytes(), background_read_ahead_bytes));
+    return run_read(file_->count_uncached_bytes(offset, loaded_bytes),
+                    prefetch_and_read(offset, size, loaded_bytes));
+  }
+
   // The read-ahead is only a hint, so that a bad sector behind the piece cannot fail it.
-  Task<Result<Bytes>> read_piece(std::uint64_t offset, std::size_t size, std::uint64_t loaded_bytes) {
+  Task<Result<Bytes>> prefetch_and_read(std::uint64_t offset, std::size_t size, std::uint64_t loaded_bytes) {
     if (loaded_bytes > size) {
       co_await file_->prefetch(offset, loaded_bytes);
     }

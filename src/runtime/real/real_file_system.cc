@@ -25,6 +25,11 @@ constexpr std::size_t max_direct_transfer_bytes = 2 * mebibyte;  // It is copied
 constexpr std::size_t max_speculative_read_bytes = 16 * mebibyte;
 constexpr off_t truncation_step_bytes = mebibyte;
 
+FileDescriptor open_for_direct_reads(int descriptor) {
+  return FileDescriptor(
+      open(fmt::format("/proc/self/fd/{}", descriptor).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+}
+
 class RealFile final : public File {
  public:
   RealFile(IoRing& ring, BlockingThread& blocking_thread, FileDescriptor descriptor, std::string path)
@@ -58,6 +63,30 @@ class RealFile final : public File {
     }
     bytes.resize(read_bytes);
     co_return bytes;
+  }
+
+  // Neither the open nor the close blocks, because descriptor_ holds the inode. read() takes over after any
+  // failure, such as that of a file system without direct I/O, and reports the error if it has one too.
+  Task<Result<Bytes>> read_directly(std::uint64_t offset, std::size_t size) override {
+    const std::size_t skipped_bytes = offset % append_block_bytes;
+    const std::size_t aligned_bytes =
+        (skipped_bytes + size + append_block_bytes - 1) / append_block_bytes * append_block_bytes;
+    if (const FileDescriptor direct = open_for_direct_reads(descriptor_.get_number());
+        direct.is_open() && size <= max_direct_transfer_bytes) {
+      Bytes bytes;
+      bytes.resize_and_overwrite(aligned_bytes + append_block_bytes,
+                                 [&](char*, std::size_t) { return aligned_bytes + append_block_bytes; });
+      const std::size_t padding_bytes = -reinterpret_cast<std::uintptr_t>(bytes.data()) % append_block_bytes;
+      const int status =
+          co_await ring_.execute(io_uring_prep_read, direct.get_number(), bytes.data() + padding_bytes,
+                                 aligned_bytes, clamp_offset(offset - skipped_bytes));
+      if (std::cmp_greater_equal(status, skipped_bytes + size)) {
+        bytes.resize(padding_bytes + skipped_bytes + size);
+        bytes.erase(0, padding_bytes + skipped_bytes);
+        co_return bytes;
+      }
+    }
+    co_return co_await read(offset, size);
   }
 
   [[nodiscard]] std::uint64_t count_uncached_bytes(std::uint64_t offset, std::uint64_t size) const override {
@@ -134,8 +163,7 @@ class RealFile final : public File {
       };
       const std::size_t skipped_bytes = offset % sizeof(Block);
       std::vector<Block> blocks((skipped_bytes + bytes.size() + sizeof(Block) - 1) / sizeof(Block));
-      const FileDescriptor direct(
-          open(fmt::format("/proc/self/fd/{}", number).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+      const FileDescriptor direct = open_for_direct_reads(number);
       const ssize_t count = pread(direct.get_number(), blocks.data(), blocks.size() * sizeof(Block),
                                   static_cast<off_t>(offset - skipped_bytes));
       return std::cmp_greater_equal(count, skipped_bytes + bytes.size()) &&

@@ -16,8 +16,8 @@ void FilePin::Release::operator()(RegistryEntry* entry) const { entry->registry.
 
 std::string FilePin::get_path() const { return entry_->registry.get_path(*entry_); }
 
-Task<Result<Bytes>> FilePin::read(std::uint64_t offset, std::size_t size) const {
-  return entry_->registry.read_file(*entry_, offset, size);
+Task<Result<Bytes>> FilePin::read(std::uint64_t offset, std::size_t size, PageRetention retention) const {
+  return entry_->registry.read_file(*entry_, offset, size, retention);
 }
 
 Task<Result<>> FilePin::verify(std::stop_token stop) const {

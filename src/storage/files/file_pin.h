@@ -55,7 +55,9 @@ class FilePin {
  public:
   [[nodiscard]] const FileInfo& get_info() const { return entry_->info; }
   [[nodiscard]] std::string get_path() const;
-  Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) const;
+  // PageRetention::evict is for bytes that are read once: it adds no pages to the cache.
+  Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size,
+                           PageRetention retention = PageRetention::keep) const;
   // Reads the whole file. Fails with `corruption`, and marks the file as damaged, unless it is intact.
   Task<Result<>> verify(std::stop_token stop) const;
   // Only the checksum of the whole file detects a block of another file in format version 1.

@@ -250,7 +250,8 @@ std::uint64_t FileRegistry::sum_held_bytes(const std::vector<FileInfo>& files, F
   return bytes;
 }
 
-Task<Result<Bytes>> FileRegistry::read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size) {
+Task<Result<Bytes>> FileRegistry::read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size,
+                                            PageRetention retention) {
   std::shared_ptr<File> descriptor = descriptors_.find_descriptor(entry);
   if (!descriptor) {
     auto file = co_await runtime_.file_system.open_file(get_path(entry), OpenMode::read);
@@ -263,7 +264,10 @@ Task<Result<Bytes>> FileRegistry::read_file(RegistryEntry& entry, std::uint64_t 
     descriptor = *std::move(file);
     descriptors_.add_descriptor(entry, descriptor);
   }
-  Result<Bytes> bytes = co_await descriptor->read(offset, size);
+  const bool is_direct =
+      retention == PageRetention::evict && descriptor->count_uncached_bytes(offset, size) > 0;
+  auto reading = is_direct ? descriptor->read_directly(offset, size) : descriptor->read(offset, size);
+  Result<Bytes> bytes = co_await reading;
   co_return damage_.check_read(entry, offset, size, std::move(bytes));
 }
 

@@ -61,7 +61,8 @@ class FileRegistry {
   Task<> wait_for_deletions(std::stop_token stop = {});
   [[nodiscard]] std::uint64_t sum_held_bytes(const std::vector<FileInfo>& files, FileHolder holder) const;
   // REQUIRES: the caller holds a pin.
-  Task<Result<Bytes>> read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size);
+  Task<Result<Bytes>> read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size,
+                                PageRetention retention = PageRetention::keep);
 
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
   [[nodiscard]] bool contains(FileId file) const { return entries_.contains(file); }
