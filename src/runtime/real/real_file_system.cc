@@ -151,7 +151,6 @@ class RealFile final : public File {
   Task<Result<>> sync() override {
     const int status =
         co_await ring_.execute(io_uring_prep_fsync, descriptor_.get_number(), IORING_FSYNC_DATASYNC);
-    is_synced_ = status == 0;
     co_return check_status(status, "sync", path_);
   }
 
@@ -171,11 +170,11 @@ class RealFile final : public File {
     });
   }
 
-  // IORING_OP_CLOSE frees the blocks of an unlinked file on the submitting thread. A file that was just
-  // synced is meant to stay, and is spared the two switches of thread.
+  // Only the close of an unlinked file frees blocks. Any other is spared the two switches of thread.
   Task<> close() override {
     appender_.close();
-    if (is_synced_ && !has_queued_job_ && descriptor_.is_open()) {
+    if (struct stat status{};
+        !has_queued_job_ && fstat(descriptor_.get_number(), &status) == 0 && status.st_nlink > 0) {
       std::ignore = co_await ring_.execute(io_uring_prep_close, descriptor_.release());
       co_return;
     }
@@ -210,7 +209,6 @@ class RealFile final : public File {
   BlockingThread& blocking_thread_;
   FileDescriptor descriptor_;
   std::string path_;
-  bool is_synced_ = false;
   bool has_queued_job_ = false;  // On the blocking thread, with the descriptor's number.
   DirectAppender appender_{ring_, blocking_thread_, descriptor_.get_number()};
 };

@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint32_t write_back_bytes = mebibyte;
 // PageRetention::evict leaves this much at the end of a file, where every first read begins.
 constexpr std::uint32_t retained_tail_bytes = 64 * kibibyte;
+// Fewer pages cost the kernel less to reclaim later than the four switches of thread to evict them.
+constexpr std::uint32_t min_evicted_bytes = 192 * kibibyte;
 
 }  // namespace
 
@@ -50,7 +52,8 @@ Task<Result<FilePin>> FileOutput::finish() {
   CO_RETURN_IF_ERROR(write_back_outcome_);
   CO_RETURN_IF_ERROR(co_await create_if_missing());
   CO_RETURN_IF_ERROR(co_await descriptor_->sync());
-  if (retention_ == PageRetention::evict && size_bytes_ > written_back_bytes_ + retained_tail_bytes) {
+  if (retention_ == PageRetention::evict &&
+      size_bytes_ >= written_back_bytes_ + min_evicted_bytes + retained_tail_bytes) {
     const std::uint64_t evicted_bytes = size_bytes_ - written_back_bytes_ - retained_tail_bytes;
     CO_RETURN_IF_ERROR(co_await descriptor_->write_back(written_back_bytes_, evicted_bytes, retention_));
   }
