@@ -14,3 +14,5 @@
 **Cost.** Up to an eighth of one shard's memory instead of a 64th, if the lists exceed 0.5% of the leader's disk. For 2.4 million files that takes a disk below 100 GB.
 
 **Test.** `LargeBackupOnASmallDisk.SpoolPrefersAnEighthOfTheMemoryToOverHalfAPercentOfTheDisk` failed before.
+
+**Tried without a gain.** In `backup_benchmark --tablets 4096 --files-per-replica 100`, the binary search of `FileIndex` has a quarter of the leader's samples. A search from an interpolated position left the backup at 17.2 and 19.2 CPU-seconds, against 17.6 to 19.0, on a busy machine.
