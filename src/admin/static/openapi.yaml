@@ -41,6 +41,7 @@ components:
         replayed_time: {type: [number, "null"], description: The cluster has the primary's writes up to this time.}
         message: {type: string, description: Why the replay waits or has stopped.}
         accepts_data_loss: *flag
+        copied_role_versions: {type: array, items: *count, description: The versions of the cluster record that have copied roles from the primary.}
     Cluster: &cluster
       type: object
       properties:
