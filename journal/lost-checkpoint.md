@@ -12,7 +12,7 @@ and `restore --time latest` had 0 of 200 rows.
 | Publish a gap checkpoint for the loss | It would stop a standby that has long replayed that time |
 | **Store it twice, under keys that differ in the last bit of the nonce** | Chosen. An earlier release reads the two like the checkpoints of two leaders |
 
-**Fix.** Checkpoints and schemas have two copies, and a reader takes the other one of a damaged or missing copy. Checkpoints adjoin, so a time that none covers is a loss: it fails `backup verify`.
+**Fix.** Checkpoints, schemas and the entries of hours have two copies, and a reader takes the other one of a damaged or missing copy. Checkpoints adjoin, so a time that none covers is a loss: it fails `backup verify`.
 The leader lists one hour of checkpoints each minute, shows such a loss as a gap, and starts a base backup. It stores the entries of the stream and of the current hour again, whose loss hid everything behind them.
 
 **Tests:** `LostObjects.*`.
@@ -20,3 +20,4 @@ The leader lists one hour of checkpoints each minute, shows such a loss as a gap
 **Cost.** One more `PUT` for each checkpoint, so one in about 5 s, and for each schema. Listings of checkpoints are twice as long, and the leader makes up to two more of an hour each minute.
 
 **Limits.** The objects of an earlier release have one copy. The loss of the newest checkpoints of a stream that has ended looks like an earlier end; a restore names its time.
+Without the entry of such a stream or of its base backup, a restore to a time is refused, and the verification takes the backup for a plain one.

@@ -46,7 +46,9 @@ Task<Result<>> delete_hours(ObjectStore& store, StreamId stream, WallTime end_ti
     }
     CO_RETURN_IF_ERROR(co_await delete_directory(store, get_checkpoint_directory(stream, hour), stop));
     CO_RETURN_IF_ERROR(co_await delete_directory(store, get_segment_directory(stream, hour), stop));
-    CO_RETURN_IF_ERROR(co_await store.delete_object(get_hour_key(stream, hour), stop));
+    const std::string hour_key = get_hour_key(stream, hour);
+    CO_RETURN_IF_ERROR(co_await store.delete_object(backup::get_copy_key(hour_key), stop));
+    CO_RETURN_IF_ERROR(co_await store.delete_object(hour_key, stop));
   }
   co_return {};
 }

@@ -492,8 +492,7 @@ Task<Result<>> CheckpointPublisher::add_schemas(Checkpoint& checkpoint,
     const auto write_snapshot = [&](backup::ObjectStore& store,
                                     std::stop_token store_stop) -> Task<Result<>> {
       CO_RETURN_IF_ERROR(co_await write_compressed_object(store, key, contents, store_stop));
-      co_return co_await write_compressed_object(store, backup::get_schema_copy_key(key), contents,
-                                                 store_stop);
+      co_return co_await write_compressed_object(store, backup::get_copy_key(key), contents, store_stop);
     };
     CO_RETURN_IF_ERROR(track_store_result(co_await context_.use_store(write_snapshot, stop)));
     add_schema(change.time, key);
@@ -515,7 +514,10 @@ Task<Result<>> CheckpointPublisher::write_checkpoint(Checkpoint checkpoint, std:
                                              now.is_synchronized ? std::optional(now.upper) : std::nullopt);
   const auto put_checkpoint = [&](backup::ObjectStore& store, std::stop_token store_stop) -> Task<Result<>> {
     if (const backup::Hour hour = backup::get_hour(end); hour != marked_hour_) {
-      CO_RETURN_IF_ERROR(co_await write_compressed_object(store, get_hour_key(stream, hour), {}, store_stop));
+      const std::string hour_key = get_hour_key(stream, hour);
+      CO_RETURN_IF_ERROR(co_await write_compressed_object(store, hour_key, {}, store_stop));
+      CO_RETURN_IF_ERROR(
+          co_await write_compressed_object(store, backup::get_copy_key(hour_key), {}, store_stop));
       marked_hour_ = hour;
     }
     const Bytes contents = encode_stored(checkpoint);

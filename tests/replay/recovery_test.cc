@@ -316,6 +316,13 @@ TEST_F(LostObjects, OneMissingCheckpointLosesNoWrite) {
   EXPECT_EQ(second.verify_backup(base).state, JobState::complete);
 }
 
+TEST_F(LostObjects, OneMissingEntryOfAnHourLosesNoWrite) {
+  delete_objects({std::ranges::min(list_keys("/hours/"))});
+  copy_new_objects();
+  second.expect_complete(require(start_recovery(second, std::nullopt)).id);
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+}
+
 TEST_F(LostObjects, OneDamagedCheckpointAndSchemaLoseNoWrite) {
   primary.get_store_disk().flip_bit(test_location + "/" + std::ranges::min(checkpoint_keys), 20);
   primary.get_store_disk().flip_bit(test_location + "/" + std::ranges::min(list_keys("/schemas/")), 20);

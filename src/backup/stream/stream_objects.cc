@@ -60,7 +60,7 @@ std::string get_fence_request_key(StreamId stream) { return get_stream_directory
 
 std::string get_fence_key(StreamId stream) { return get_stream_directory(stream, "stops/fenced"); }
 
-std::string get_schema_copy_key(const std::string& key) { return key + ".copy"; }
+std::string get_copy_key(const std::string& key) { return key + ".copy"; }
 
 std::string get_checkpoint_copy_key(std::string key) {
   constexpr std::string_view digits = "0123456789abcdef";
@@ -94,7 +94,7 @@ std::string get_checkpoint_key(StreamId stream, const Checkpoint& checkpoint, st
 std::optional<Hour> parse_hour_key(std::string_view key) {
   std::string_view name = get_stream_object_name(key);
   const auto count = take_number(name);
-  if (!count || !name.empty()) {
+  if (!count || !(name.empty() || name == "copy")) {
     return std::nullopt;
   }
   return Hour(std::chrono::hours(*count));

@@ -2,8 +2,8 @@
 //   archive/streams/STREAM                                  StreamInfo
 //   archive/STREAM/bases/BACKUP                             BaseBackup
 //   archive/STREAM/schemas/HASH                             SchemaSnapshot; also as HASH.copy
-//   archive/STREAM/hours/HOUR                               precedes the objects of that hour
-//   archive/STREAM/checkpoints-HOUR/END-START-NONCE[-CREATION].STATE
+//   archive/STREAM/hours/HOUR                               precedes the objects of that hour; also as
+//   HOUR.copy archive/STREAM/checkpoints-HOUR/END-START-NONCE[-CREATION].STATE
 //                                                           Checkpoint, by the hour of its end; also with
 //                                                           the last bit of NONCE inverted
 //   archive/STREAM/segments-HOUR/END-NODE-SHARD-NONCE       see segment.h
@@ -156,7 +156,8 @@ inline constexpr std::string_view streams_directory = "archive/streams";
 [[nodiscard]] std::string get_fence_support_key(StreamId stream);
 [[nodiscard]] std::string get_fence_request_key(StreamId stream);
 [[nodiscard]] std::string get_fence_key(StreamId stream);
-[[nodiscard]] std::string get_schema_copy_key(const std::string& key);
+// For the key of a schema or an hour.
+[[nodiscard]] std::string get_copy_key(const std::string& key);
 // Maps the key of either copy to that of the other. REQUIRES: parse_checkpoint_key() accepts `key`.
 [[nodiscard]] std::string get_checkpoint_copy_key(std::string key);
 [[nodiscard]] std::string get_hour_key(StreamId stream, Hour hour);

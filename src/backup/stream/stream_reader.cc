@@ -213,7 +213,7 @@ Task<Result<Checkpoint>> read_checkpoint(ObjectStore& store, std::string key, st
 }
 
 Task<Result<SchemaSnapshot>> read_schema(ObjectStore& store, std::string key, std::stop_token stop) {
-  return read_either_copy<SchemaSnapshot>(store, key, get_schema_copy_key(key), std::move(stop));
+  return read_either_copy<SchemaSnapshot>(store, key, get_copy_key(key), std::move(stop));
 }
 
 Task<Result<ReplayPlan>> plan_replay(ObjectStore& store, StreamId stream, TimeInterval interval,
