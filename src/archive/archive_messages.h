@@ -96,13 +96,15 @@ struct ReportRequest {
   StreamProgress progress;
 };
 
-// From the leader to every shard. After the response, the shard applies no write of a client.
+// After the response, the shard applies no write of a client.
 struct ApplyFenceRequest {
   static constexpr std::string_view verb = "archive.apply_fence";
   static constexpr FormatVersion first_format_version = 5;
   using Response = Acknowledgement;
 
-  topology::ClusterRecord cluster;
+  StreamId stream;
+  // From the leader. Without it, the fence ends with the process.
+  std::optional<topology::ClusterRecord> cluster;
 };
 
 }  // namespace tabletdb::archive

@@ -145,6 +145,13 @@ class ArchiveService::Implementation {
   }
 
   Task<Result<Acknowledgement>> apply_fence(ApplyFenceRequest request, rpc::CallContext /*call*/) const {
+    if (!request.cluster) {
+      if (!stream || stream->context.settings.id != request.stream) {
+        co_return make_error(ErrorCode::unavailable, "the node does not archive its writes yet");
+      }
+      stream->shipper->refuse_client_writes();
+      co_return Acknowledgement{};
+    }
     catalog.get_view().apply(topology::TopologyUpdate{.cluster = std::move(request.cluster)});
     if (!catalog.get_view().get_snapshot()->get_cluster().is_fenced) {
       co_return make_error(ErrorCode::aborted, "the node has a cluster record without the fence");

@@ -118,6 +118,7 @@ CheckpointPublisher::CheckpointPublisher(const ArchiveContext& context, topology
   tasks_.spawn(record_boundaries(tasks_.get_stop_token()));
   tasks_.spawn(publish_periodically(tasks_.get_stop_token()), SchedulingClass::flush);
   tasks_.spawn(keep_base_backups(tasks_.get_stop_token()));
+  tasks_.spawn(enforce_local_fence(context_, tasks_.get_stop_token()));
   tasks_.spawn(enforce_fence(context_, election_, tasks_.get_stop_token()));
 }
 

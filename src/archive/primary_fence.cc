@@ -9,27 +9,34 @@ namespace tabletdb::archive {
 namespace {
 
 constexpr Duration fence_poll_interval = 2s;
+constexpr Duration local_fence_poll_interval = 10s;
 constexpr Duration fence_call_timeout = 2s;
 constexpr std::size_t fence_call_concurrency = 64;
+
+Task<Result<>> fence_node(const ArchiveContext& context, topology::NodeRecord node, ApplyFenceRequest request,
+                          std::stop_token stop) {
+  const rpc::CallOptions options{.timeout = fence_call_timeout, .stop = std::move(stop)};
+  for (ShardIndex shard = 0; shard < node.shard_count; ++shard) {
+    CO_RETURN_IF_ERROR(co_await context.rpc.call(node.get_address(shard), request, options));
+  }
+  co_return {};
+}
 
 // Returns the nodes of which a shard has not confirmed the cluster record of `topology`.
 Task<std::set<NodeId>> send_fence(const ArchiveContext& context,
                                   std::shared_ptr<const topology::Topology> topology, std::stop_token stop) {
-  const ApplyFenceRequest request{topology->get_cluster()};
-  const rpc::CallOptions options{.timeout = fence_call_timeout, .stop = std::move(stop)};
+  const ApplyFenceRequest request{context.settings.id, topology->get_cluster()};
   std::set<NodeId> unfenced_nodes;
-  const auto fence_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
-    for (ShardIndex shard = 0; shard < node.shard_count && !node.is_removed(); ++shard) {
-      if (const auto response = co_await context.rpc.call(node.get_address(shard), request, options);
-          !response) {
+  const auto send_to_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
+    if (!node.is_removed()) {
+      if (const Result<> result = co_await fence_node(context, node, request, stop); !result) {
         unfenced_nodes.insert(node.id);
-        break;
       }
     }
     co_return {};
   };
   std::ignore = co_await for_each_concurrently(topology->get_nodes() | std::views::values,
-                                               fence_call_concurrency, fence_node);
+                                               fence_call_concurrency, send_to_node);
   co_return unfenced_nodes;
 }
 
@@ -90,6 +97,20 @@ Task<> enforce_fence(const ArchiveContext& context, const topology::LeaderElecti
       if (!result && !stop.stop_requested()) {
         context.runtime.logger.warn("continuous backup: cannot complete the fence: {}", result.error());
       }
+    }
+  }
+}
+
+Task<> enforce_local_fence(const ArchiveContext& context, std::stop_token stop) {
+  while (co_await sleep_for(local_fence_poll_interval, stop)) {
+    const auto topology = context.get_topology();
+    const topology::NodeRecord* node = topology->find_node(context.rpc.get_local_address().node);
+    if (node == nullptr || topology->get_cluster().is_fenced || !context.runtime.version_gate.is_active(5)) {
+      continue;
+    }
+    if (const Result<bool> is_requested = co_await has_fence_request(context, stop);
+        is_requested.value_or(false)) {
+      std::ignore = co_await fence_node(context, *node, {.stream = context.settings.id}, stop);
     }
   }
 }

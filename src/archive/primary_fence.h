@@ -11,6 +11,9 @@ namespace tabletdb::archive {
 // Works while this node leads, until `stop` is requested.
 Task<> enforce_fence(const ArchiveContext& context, const topology::LeaderElection& election,
                      std::stop_token stop);
+// Fences the shards of this node, because a cluster without etcd has no leader. Runs until `stop` is
+// requested.
+Task<> enforce_local_fence(const ArchiveContext& context, std::stop_token stop);
 
 Task<Result<bool>> has_fence_request(const ArchiveContext& context, std::stop_token stop);
 

@@ -311,6 +311,16 @@ TEST_F(Promotion, FencesALostPrimaryThatReturns) {
   EXPECT_FALSE(try_write_through(0));
 }
 
+TEST_F(Promotion, FencesAPrimaryThatHasLostItsEtcd) {
+  start_standby();
+  for (std::size_t index = 0; index < 3; ++index) {
+    primary.set_metadata_reachable(index, false);
+  }
+  EXPECT_EQ(promote({.accepts_data_loss = true}).state, StandbyState::promoted);
+  primary.run_for(11s);
+  EXPECT_FALSE(try_write_through(0));
+}
+
 TEST_F(Promotion, DoesNotFenceAPrimaryThatTakesWrites) {
   start_standby();
   const StandbyRecord record =
