@@ -21,6 +21,9 @@ constexpr int delay_allowance_factor = 4;
 constexpr Duration max_delay_allowance = 4s;
 // An idle connection waits at least this long for the answer to the ping of another one.
 constexpr Duration min_shared_ping_timeout = 5ms;
+// Pings that only renew an allowance are this many lasting round trips apart. Otherwise a network that is
+// slow because it is saturated would get the pings of all idle connections in addition.
+constexpr int renewal_round_trip_count = 32;
 // Stores are rare, so that the shards keep their copies of the cache line.
 constexpr Duration node_receive_time_resolution = 2ms;
 constexpr Duration direct_idle_timeout = 10s;
@@ -130,13 +133,20 @@ void OutboundConnection::record_receipt() {
 }
 
 // Of the idle connections to a node, that which has received last sends the next ping. One with a large
-// allowance sends its own, which renew that.
+// allowance also sends its own, which renew that: soon after one late answer, and rarely while all are late.
 TimePoint OutboundConnection::get_ping_time(Duration interval) const {
   const TimePoint node_time = node_receive_time_.load(std::memory_order_relaxed);
-  if (sent_calls_.get_call_count() > 0 || node_time <= last_receive_time_ || delay_allowance_ > interval) {
+  if (sent_calls_.get_call_count() > 0 || node_time <= last_receive_time_) {
     return last_receive_time_ + interval;
   }
-  return node_time + interval + std::max(delay_allowance_ / 2, min_shared_ping_timeout);
+  const TimePoint shared_time =
+      node_time + interval + std::max(delay_allowance_ / 2, min_shared_ping_timeout);
+  if (delay_allowance_ <= interval) {
+    return shared_time;
+  }
+  const Duration lasting_round_trip = std::min(round_trips_[0], round_trips_[1]);
+  return std::min(shared_time, last_receive_time_ + std::clamp(renewal_round_trip_count * lasting_round_trip,
+                                                               interval, max_delay_allowance));
 }
 
 Task<> OutboundConnection::read_results() {

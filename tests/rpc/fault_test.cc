@@ -182,6 +182,37 @@ TEST_F(FaultTest, IdleConnectionsToANodeShareOneHeartbeatAndAllNoticeAPause) {
   }
 }
 
+TEST_F(FaultTest, IdleConnectionsShareTheirHeartbeatOnASlowNetworkToo) {
+  constexpr std::size_t connection_count = 4;
+  const auto measure_ping_count = [&] {
+    simulation.run_for(5s);
+    const std::uint64_t initial_bytes = simulation.get_sent_bytes("10.0.0.1", "10.0.0.2");
+    simulation.run_for(20s);
+    return (simulation.get_sent_bytes("10.0.0.1", "10.0.0.2") - initial_bytes) / frame_header_bytes;
+  };
+  for (std::size_t index = 0; index < connection_count; ++index) {
+    const ShardIndex shard = index / 2;
+    const Channel channel = index % 2 == 0 ? Channel::foreground : Channel::bulk;
+    ASSERT_TRUE(simulation.run(client.runtimes[shard]->executor, [&] {
+      return client.rpc.get_service(shard).call(server.get_address(), EchoRequest{}, {.channel = channel});
+    }));
+  }
+  const std::uint64_t fast_ping_count = measure_ping_count();
+  simulation.set_propagation_delay("10.0.0.1", "10.0.0.2", 100ms);
+  EXPECT_LT(measure_ping_count(), fast_ping_count * 5 / 4);
+  EXPECT_TRUE(service.is_responsive(server.identity.node));
+
+  // The allowances of all connections return to the short round trip.
+  simulation.set_propagation_delay("10.0.0.1", "10.0.0.2", {});
+  simulation.run_for(5s);
+  server.process.set_paused(true);
+  simulation.run_for(470ms);
+  for (const ShardIndex shard : {0, 1}) {
+    EXPECT_FALSE(client.rpc.get_service(shard).is_responsive(server.identity.node));
+  }
+  server.process.set_paused(false);
+}
+
 TEST_F(FaultTest, HandlerHasThePriorityOfItsCaller) {
   for (const ShardAddress& target : {server.get_address(), client.get_address(1)}) {
     for (const Priority priority : {Priority::low, Priority::normal}) {
