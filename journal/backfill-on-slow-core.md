@@ -1,14 +1,18 @@
 # On a very slow core, a backfill fails another client (O70, O89)
 
-**Found by** a test in the simulator, which was deleted because it never passed. It is back as an expected failure.
+**Found by** a test in the simulator, which was deleted because it never passed, and then came back as an expected failure.
 
-**How it shows.** All nodes share one core, on which a step takes 400 µs, so an idle write takes 126 ms. Beside a backfill of 20,000 writes, another client's writes take 4.7 to 9.7 s, and then fail because the node has lost the cluster time.
+**How it showed.** All nodes share one core, on which a step takes 400 µs, so an idle write takes 126 ms. Beside a backfill of 20,000 writes, another client's first four writes took 4.4, 4.1, 6.2 and 8.9 s, and the fifth failed because the node had lost the cluster time.
 
-**Likely cause.** The shard starts 2,000 writes before it has any measurement, and one pass through its run queue then takes seconds. The concurrency limit does not fall, because a shard that shares its core never looks saturated.
-A client's excess counts at most 20 ms for each sample, so the backfill is slow to get low priority.
+**Cause.** A client was protected for a second from the *start* of its last request. The other client has one write in flight, and that took longer. So the backfill regained normal priority for most of each write, and filled
+the run queue with up to 2,000 requests. The longer a write took, the smaller was its protected part.
 
-**Tried.** Halving the limit, down to 60 writes, while timers are over 50 ms late. The latencies stayed within 3%. The simulator runs timers from their own queue, so they probably do not show the backlog there.
+**A wrong guess** was the concurrency limit, which does not fall on a shard that shares its core. Halving it, down to 60 writes, while timers were over 50 ms late left the latencies within 3%.
 
-**Still open.** A limit that follows the measured time of a pass, and starts low. It would change the throughput of every loaded node, so it needs measurements on real machines.
+**Fix.** The protection lasts while the client has a request on the shard, and a second longer. It still ends a second after the client has exceeded its share, or has had a backlog for 2 s.
 
-**Test.** `Overload.DISABLED_BackfillOnAVerySlowCoreFailsNoOtherClient`, which `tests/known_bugs/test_simulated_cases.py` runs.
+**Cost.** A client whose request stalls, as for a tablet without a quorum, keeps a client above its share at low priority meanwhile. That one still gets all the time that no other needs.
+
+**Tests.** `Overload.BackfillOnAVerySlowCoreFailsNoOtherClient`, with its limits unchanged, and `RequestQueueTest.AClientIsProtectedUntilItsRequestsHaveEnded`. Both fail without the fix.
+
+**What remains.** The first write still waits for the requests that the backfill started while it was alone. On a core that needs over 5 s for 2,000 writes, which is a hundredth of the usual speed, that write can time out.

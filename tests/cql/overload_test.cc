@@ -158,8 +158,7 @@ TEST_F(Overload, BackfillThatSaturatesTheCpuDelaysAnotherClientLittle) {
   EXPECT_EQ(receive_responses(backfill, request_count), 0);
 }
 
-// tests/known_bugs runs it.
-TEST_F(Overload, DISABLED_BackfillOnAVerySlowCoreFailsNoOtherClient) {
+TEST_F(Overload, BackfillOnAVerySlowCoreFailsNoOtherClient) {
   SimulatedClient& backfill = add_connection("backfill");
   simulation.set_step_duration(400us);
   send_inserts(backfill, 20'000);

@@ -211,6 +211,19 @@ TEST_F(RequestQueueTest, ALastingExcessHasLowPriorityOnlyBesideAClientWithinItsS
   EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::normal);
 }
 
+TEST_F(RequestQueueTest, AClientIsProtectedUntilItsRequestsHaveEnded) {
+  const Sender& backfill = add_sender({.host = "backfill"});
+  const Sender& live = add_sender({.host = "live"});
+  run_cycles_for(500ms, {3000}, 500);
+  std::optional<RequestPermit> slow_request = queue.try_acquire(live.flow, request_overhead_bytes);
+  ASSERT_TRUE(slow_request->try_start());
+  run_cycles_for(3s, {3000}, 500);
+  EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::low);
+  slow_request.reset();
+  run_cycles_for(1100ms, {3000}, 500);
+  EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::normal);
+}
+
 TEST_F(RequestQueueTest, ABurstKeepsItsPriority) {
   const Sender& bursty = add_sender({.host = "bursty"});
   add_sender({.host = "live"});

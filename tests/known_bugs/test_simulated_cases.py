@@ -30,13 +30,6 @@ def test_backup_needs_no_link_from_the_leader_to_a_coordinator_of_batches():
     run_disabled_test("backup_test", "FirstCapture.DISABLED_NeedsNoLink*", "is not complete after 50 s")
 
 
-@pytest.mark.known_bug("O70")
-def test_backfill_on_a_very_slow_core_fails_no_other_client():
-    run_disabled_test(
-        "cql_test", "Overload.DISABLED_BackfillOnAVerySlowCore*", "a write of the other client has failed"
-    )
-
-
 @pytest.mark.known_bug("O33")
 def test_speculative_creation_does_not_undo_a_drop():
     run_disabled_test("cql_test", "AbandonedStatement.DISABLED_CopyOfACreation*", "the delayed copy has run")

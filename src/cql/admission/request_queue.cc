@@ -106,6 +106,9 @@ void RequestPermit::release_resources() {
   large_frame_.reset();  // Its account can end with the flow.
   --queue.permit_count_;
   flow.remove_request();
+  if (!flow.client.has_requests()) {
+    queue.end_protection(flow.client);
+  }
   set_running_cost(0);
   queue.start_waiting_requests();
 }
@@ -286,10 +289,20 @@ void RequestQueue::record_share_use(ShareNode& client) {
   ExcessTimer& timer = client.get_excess_timer();
   timer.record_request(now, is_above_share, client.is_waiting());
   if (!is_above_share && timer.deserves_protection()) {
-    protection_end_time_ = now + ConcurrencyLimit::contention_validity;
+    protection_end_time_ = no_deadline;
     protected_client_ = &client;
-  } else if (has_low_priority(client)) {
+    return;
+  }
+  end_protection(client);
+  if (has_low_priority(client)) {
     low_priority_end_time_ = now + ConcurrencyLimit::contention_validity;
+  }
+}
+
+void RequestQueue::end_protection(const ShareNode& client) {
+  if (&client == protected_client_) {
+    protection_end_time_ =
+        std::min(protection_end_time_, executor_.get_deadline(ConcurrencyLimit::contention_validity));
   }
 }
 

@@ -110,6 +110,8 @@ class RequestQueue {
   [[nodiscard]] bool has_low_priority(const ShareNode& client) const;
   void update_concurrency_limit();
   void record_share_use(ShareNode& client);
+  // Lets the protection expire, if `client` has it.
+  void end_protection(const ShareNode& client);
   [[nodiscard]] bool can_start(const RequestPermit& permit) const;
   void enqueue_request(RequestPermit permit, RequestPermit::StartCallback callback, TimePoint deadline,
                        std::size_t max_index = SIZE_MAX);
@@ -135,8 +137,8 @@ class RequestQueue {
   boost::intrusive::list<RequestFlow, boost::intrusive::base_hook<boost::intrusive::list_base_hook<>>>
       waiting_flows_;
   std::optional<ScopedTimer> check_timer_;
-  TimePoint protection_end_time_ = TimePoint::min();    // Shortly after the last request within a share.
-  const ShareNode* protected_client_ = nullptr;         // Of that request. Only compared.
+  const ShareNode* protected_client_ = nullptr;         // Of the last request within a share. Only compared.
+  TimePoint protection_end_time_ = TimePoint::min();    // Shortly after the end of that client's requests.
   TimePoint low_priority_end_time_ = TimePoint::min();  // Shortly after the last one with Priority::low.
   bool is_dequeuing_ = false;
 };

@@ -52,6 +52,7 @@ class ShareNode : public boost::intrusive::set_base_hook<> {
   // The same on every node of the cluster.
   [[nodiscard]] std::uint64_t hash_name() const { return std::hash<std::string>()(name_); }
   // Of the subtree.
+  [[nodiscard]] bool has_requests() const { return active_count_ > 0; }
   [[nodiscard]] bool is_waiting() const { return is_linked(); }
   [[nodiscard]] std::size_t get_running_cost() const { return running_cost_; }
   [[nodiscard]] std::size_t get_total_cost() const { return running_cost_ + waiting_cost_; }
