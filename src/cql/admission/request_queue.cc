@@ -329,6 +329,7 @@ void RequestQueue::enqueue_request(RequestPermit permit, RequestPermit::StartCal
   }
   const std::size_t cost = permit.estimate_cost();
   flow.change_waiting_cost(0, cost);
+  shedding_time_ = std::min(shedding_time_, deadline);
   flow.waiters.insert(
       flow.waiters.begin() + static_cast<std::ptrdiff_t>(std::min(max_index, flow.waiters.size())),
       {std::move(permit), std::move(callback), deadline, cost});
@@ -390,6 +391,10 @@ void RequestQueue::release_stalled_cost(RequestFlow& flow) {
 
 void RequestQueue::shed_expired_requests() {
   const TimePoint now = executor_.get_time();
+  if (now < shedding_time_) {
+    return;
+  }
+  shedding_time_ = no_deadline;
   for (auto next = waiting_flows_.begin(); next != waiting_flows_.end();) {
     // The last permit can be the only owner of its flow.
     const FlowPointer flow = (next++)->waiters.front().permit.flow_;
@@ -398,7 +403,7 @@ void RequestQueue::shed_expired_requests() {
       if (flow->waiters[index].deadline <= now) {
         dequeue_request(*flow, index, false);
       } else {
-        ++index;
+        shedding_time_ = std::min(shedding_time_, flow->waiters[index++].deadline);
       }
     }
   }

@@ -137,6 +137,7 @@ class RequestQueue {
   boost::intrusive::list<RequestFlow, boost::intrusive::base_hook<boost::intrusive::list_base_hook<>>>
       waiting_flows_;
   std::optional<ScopedTimer> check_timer_;
+  TimePoint shedding_time_ = no_deadline;               // No waiter has an earlier deadline.
   const ShareNode* protected_client_ = nullptr;         // Of the last request within a share. Only compared.
   TimePoint protection_end_time_ = TimePoint::min();    // Shortly after the end of that client's requests.
   TimePoint low_priority_end_time_ = TimePoint::min();  // Shortly after the last one with Priority::low.
