@@ -176,8 +176,54 @@ Over the peaks after the event, the goodput is 0.46 to 0.53 and 0.62 to 0.65, so
 A read is charged an estimate until its first round ends, so 32 reads of a new connection that waited for a tablet without a quorum filled the limit. When no request of a flow makes progress for 250 ms on a shard with an unreduced limit, their estimates now stop counting.
 A scan that waits for a further turn has the page timeout as its deadline, and shedding looks at every waiter.
 
+## Why the goodput stays near a half
+
+Three nodes on `nvme` disks, with the clients and the disks on three further cores of a busy machine. An experimental build summed the time of each kind of slice, and changed its constants every 2.3 s under one load. No rows were read back.
+
+| Percent of a core | Normal priority | Low priority | Flush and compaction | System calls between slices |
+|---|---|---|---|---|
+| The live client's peak | 55 | | 21 | 15 |
+| So 30% of it would take | 17 | | 6 | 5 |
+| The backfill's peak | 61 | | 21 | 14 |
+| The live client alone at 30%, without the calls that sleep | 33 | | 8 | 8 |
+| Beside the backfill, which gets 0.19 of its peak | 35 | 16 | 19 | 28 |
+| The same while it is shed, and gets 0.13 | 34 | 14 | 16 | 27 |
+| Beside scans, which get 0.35 | 35 | 29 | 8 | 19 |
+
+**The live client takes twice its nominal time, whatever the size of its batches.** Its peak is measured in the first 10 s of empty tables. Under a constant load that rate falls from 178,000 to 91,000 in 16 s, while writes alone
+still reach 139,000. The difference is the 5% of reads: one costs 190 µs by then, even of the latest row, because it decodes a block of each file that has the partition. That profile is flat but for `decode_integers`, with 12%.
+Compactions, which the peaks hardly contain, take another 10%.
+
+**So the ceiling is about 0.75, and 0.83 beside scans.** It follows from the live client's 35% and 9% of background work, and from the 15% and 12% of system calls at best.
+The rest of the loss is packets. The backfill has one for each request and response on its 256 connections, and each read of a full socket makes the sender transmit, on this machine in the reader's time.
+
+| Backfill that is not shed yet; two samples each | Its share of its peak | Live p99, ms |
+|---|---|---|
+| Before | 0.19; 0.17 | 9.0; 10.0 |
+| Low priority may run 512 KiB beside the others | 0.23; 0.17 | 12.8; 14.2 |
+| 1 MiB | 0.27; 0.17 | 13.6; 21.8 |
+| That, with at most 6 submissions in a low slice | 0.27; 0.19 | 14.4; 17.0 |
+| That, with low batches of 16 KiB instead | 0.25; 0.20 | 13.9; 17.0 |
+| 1 MiB, and normal priority runs first, after 250 µs of all other work | 0.12; 0.16 | 6.4; 6.7 |
+
+The last variant with 400 µs to 2 ms, also beside scans, only moved along the same curve: a period of 1 ms saved 7 points of system calls, and doubled the p99. None of these was kept.
+
+**Two losses were not on that curve,** both while the backfill is shed. The live client's latency is then 9 ms, so its own running requests fill the limit of 512 KiB, and the backfill runs one request at a time. And each response and each group of refusals was a packet.
+
+| Backfill that is shed; five samples each | Its share of its peak | Mean | Mean live p99, ms |
+|---|---|---|---|
+| Before | 0.07; 0.09; 0.10; 0.20; 0.17 | 0.13 | 17.3 |
+| Low priority may run 256 KiB beside the others | 0.09; 0.05; 0.21; 0.19; 0.13 | 0.13 | 16.4 |
+| That, and its responses wait for an eighth of its queue time | 0.10; 0.14; 0.20; 0.20; 0.19 | 0.17 | 15.6 |
+| **That, with 384 KiB** | 0.14; 0.09; 0.26; 0.20; 0.22 | 0.18 | 16.7 |
+
+Neither gains much alone. In another trial the waiting responses alone cut the system calls from 29 to 25%, and left the share at 0.14, since the limit held it there.
+
+The search for expired waiters took 1.0 to 1.3% of the samples, with 4,000 waiters every 20 ms. It now runs only when the earliest deadline has passed.
+
 ## What remains
 
+- A goodput of 0.9 needs reads that cost far less on tables with several files, besides all of the above.
 - A shard does not see saturated replicas on other nodes, and the flush signal has only a unit test.
 - The worst second beside another client, probably its first, before it has low priority.
 - A scan evaluates for up to 10 ms without yielding, which only tables with static cells need. That probably sets the p99 beside scans; a shorter slice was not tried.

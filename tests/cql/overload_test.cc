@@ -158,6 +158,44 @@ TEST_F(Overload, BackfillThatSaturatesTheCpuDelaysAnotherClientLittle) {
   EXPECT_EQ(receive_responses(backfill, request_count), 0);
 }
 
+TEST_F(Overload, ResponsesToAWaitingClientWithLowPriorityShareTheirPackets) {
+  constexpr int connection_count = 128;
+  constexpr int count_per_connection = 200;
+  for (int count = 0; count < connection_count; ++count) {
+    add_connection("backfill");
+  }
+  simulation.set_step_duration(50us);
+  for (SimulatedClient& connection : connections) {
+    send_inserts(connection, count_per_connection);
+  }
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t packet_count = 0;
+  std::uint64_t live_count = 0;
+  const auto count_packets = [&] {
+    const std::uint64_t byte_count = simulation.get_sent_bytes(cluster.get_host(0), "10.99.0.1");
+    packet_count += byte_count > std::exchange(sent_bytes, byte_count) ? 1 : 0;
+    return false;
+  };
+  // Returns the number of writes in a packet.
+  const auto run_beside_live_client = [&](Duration duration) {
+    const auto& writes = cluster.get_shard(0).cql->get_request_statistics().writes;
+    const std::uint64_t initial_count = writes.get_request_count();
+    packet_count = 0;
+    for (auto cycle = duration / 100ms; cycle > 0; --cycle, ++live_count) {
+      client.send_query(insert_text);
+      std::ignore = simulation.run_until(count_packets, 100ms);
+    }
+    return static_cast<double>(writes.get_request_count() - initial_count) / packet_count;
+  };
+  run_beside_live_client(2s);
+  EXPECT_GT(run_beside_live_client(1s), 8);
+  simulation.set_step_duration({});
+  EXPECT_EQ(receive_responses(client, live_count), 0);
+  for (SimulatedClient& connection : connections) {
+    EXPECT_EQ(receive_responses(connection, count_per_connection), 0);
+  }
+}
+
 TEST_F(Overload, BackfillOnAVerySlowCoreFailsNoOtherClient) {
   SimulatedClient& backfill = add_connection("backfill");
   simulation.set_step_duration(400us);

@@ -224,6 +224,34 @@ TEST_F(RequestQueueTest, AClientIsProtectedUntilItsRequestsHaveEnded) {
   EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::normal);
 }
 
+TEST_F(RequestQueueTest, AProtectedClientThatFillsTheLimitLeavesRunningRequestsToOneWithLowPriority) {
+  const Sender& backfill = add_sender({.host = "backfill"});
+  Sender& live = add_sender({.host = "live"});
+  // Saturates the shard.
+  simulation.set_step_duration(100us);
+  TaskGroup tasks(simulation.get_executor());
+  tasks.spawn([&]() -> Task<> {
+    while (!tasks.get_stop_token().stop_requested()) {
+      co_await yield();
+    }
+  });
+  for (int index = 0; index < 63; ++index) {
+    add_sender({.host = "backfill"});
+  }
+  std::vector<std::size_t> counts(senders.size(), 50);
+  counts[1] = 200;
+  run_cycles_for(1s, counts, max_running_count);
+  ASSERT_EQ(queue.get_priority(*backfill.flow), Priority::low);
+  send_requests(live, 200);
+  for (std::size_t count = running.size(); count > 0 && running.front().first != &live; --count) {
+    complete_request();
+  }
+  const auto live_count = std::ranges::count(running | std::views::keys, &live);
+  EXPECT_GE(live_count, 200);
+  EXPECT_EQ(std::ssize(running) - live_count, 384 * kibibyte / request_overhead_bytes);
+  simulation.run(simulation.get_executor(), [&] { return tasks.close(); });
+}
+
 TEST_F(RequestQueueTest, ABurstKeepsItsPriority) {
   const Sender& bursty = add_sender({.host = "bursty"});
   add_sender({.host = "live"});

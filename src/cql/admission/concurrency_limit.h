@@ -34,9 +34,16 @@ class ConcurrencyLimit {
     has_client_without_backlog_ |= !has_client_backlog;
   }
   [[nodiscard]] std::size_t get_cost() const { return cost_; }
+  // A client with Priority::low may run its share of this, whatever the others run.
+  [[nodiscard]] std::size_t get_low_priority_cost() const {
+    return executor_.get_time() < flush_backlog_end_time_ ? 0 : low_priority_cost;
+  }
   [[nodiscard]] bool is_reduced() const { return cost_ < max_cost_; }
 
  private:
+  // A higher one raises the goodput little, and the latency of the other clients.
+  static constexpr std::size_t low_priority_cost = 768 * kibibyte;
+
   const Executor& executor_;
   std::size_t max_cost_;
   std::function<bool()> has_flush_backlog_;

@@ -312,6 +312,12 @@ bool RequestQueue::can_start(const RequestPermit& permit) const {
   if (root_->get_running_cost() < limit || flow.client.get_running_cost() == 0) {
     return true;
   }
+  // The requests of the protected clients can fill a low limit by themselves.
+  if (has_low_priority(flow.client) &&
+      flow.client.get_running_cost() <
+          concurrency_limit_.get_low_priority_cost() / std::max(flow.client.compute_share_divisor(), 2UZ)) {
+    return true;
+  }
   // A limit that is low because of one client does not make the bursts of the others wait.
   const bool is_protected =
       executor_.get_time() < low_priority_end_time_ && flow.client.get_excess_timer().deserves_protection();

@@ -19,6 +19,10 @@ static_assert(RequestQueue::max_small_request_bytes == max_read_buffer_bytes + r
 // lets its input accumulate, for this time multiplied by the number of connections.
 constexpr Duration shedding_read_interval = 1ms;
 constexpr Duration max_shedding_read_delay = 400ms;
+// Nor is a packet for each response worth its cost to a client with low priority, whose requests wait anyway.
+// Its responses accumulate for a part of that wait.
+constexpr int queue_wait_divisor = 8;
+constexpr Duration max_response_delay = 250ms;
 // Unsent refusals count against the memory for results, so shedding waits for the client above this.
 constexpr std::size_t max_shedding_output_bytes = 16 * kibibyte;
 constexpr Duration large_frame_timeout = 30s;
@@ -396,6 +400,7 @@ void ClientConnection::shed_request(StreamId stream) {
 void ClientConnection::submit_request(const FrameHeader& header, Bytes body, RequestPermit permit) {
   ++request_count_;
   if (is_control_request(header.opcode) || queued_requests_.is_closed() || permit.try_start()) {
+    writer_.set_write_delay({});
     start_request(header, std::move(body), std::move(permit));
     return;
   }
@@ -403,7 +408,11 @@ void ClientConnection::submit_request(const FrameHeader& header, Bytes body, Req
   std::move(permit).start_later([this, &clock, header, body = std::move(body),
                                  holder = *queued_requests_.try_enter(),
                                  arrival_time = clock.get_time()](RequestPermit dequeued) mutable {
-    handler_.record_queue_wait(clock.get_time() - arrival_time);
+    const Duration queue_wait = clock.get_time() - arrival_time;
+    handler_.record_queue_wait(queue_wait);
+    const bool has_low_priority = dequeued.get_priority() == Priority::low;
+    writer_.set_write_delay(has_low_priority ? std::min(queue_wait / queue_wait_divisor, max_response_delay)
+                                             : Duration());
     if (dequeued.is_running()) {
       start_request(header, std::move(body), std::move(dequeued));
     } else {

@@ -29,6 +29,11 @@ Task<> ResponseWriter::run(SendPacer& pacer, std::function<bool()> expects_more_
       co_await has_output_.wait(stop);
       continue;
     }
+    if (write_delay_ > Duration()) {
+      co_await has_output_.wait_until(
+          [this] { return get_unsent_bytes() >= max_paced_bytes || write_delay_ == Duration(); }, stop,
+          executor_.get_deadline(write_delay_));
+    }
     if (pause_end_time_ != TimePoint::min()) {
       co_await has_output_.wait(stop, pause_end_time_);
       if (executor_.get_time() >= pause_end_time_) {

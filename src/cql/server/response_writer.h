@@ -24,6 +24,8 @@ class ResponseWriter {
 
   // That of the later writes.
   void change_priority(Priority priority) { priority_ = priority; }
+  // Later small writes wait this long for further output.
+  void set_write_delay(Duration delay) { write_delay_ = delay; }
   void enable_compression() { is_compression_enabled_ = true; }
   [[nodiscard]] bool is_compression_enabled() const { return is_compression_enabled_; }
 
@@ -62,6 +64,7 @@ class ResponseWriter {
   Connection& socket_;
   ResultBudget::Output memory_;
   Priority priority_ = Priority::normal;
+  Duration write_delay_{};
   bool is_compression_enabled_ = false;
   TimePoint pause_end_time_ = TimePoint::min();
   // The output, oldest first. Only queued_ is appended to, so no large buffer is reallocated.
