@@ -238,6 +238,34 @@ TEST(DiskSpace, CompactionPastTheClientLevelRefusesNoClientWrite) {
   EXPECT_TRUE(node.matches_model(replica));
 }
 
+TEST(DiskSpace, TheOutputOfAFailedCompactionIsNotRetainedWhileItIsDeleted) {
+  TestNode node({.capacity_bytes = 16 * mebibyte});
+  DiskBudget& budget = node.get_budget();
+  const ReplicaPointer replica = node.create_replica();
+  for (int index = 0; index < 160; ++index) {
+    node.write(replica, create_insert(0, fmt::format("{}", index), node.create_random_bytes(64 * kibibyte),
+                                      {node.get_next_timestamp()}));
+  }
+  node.flush(replica);
+  const std::uint64_t retained_bytes = budget.get_retained_bytes();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
+  ASSERT_TRUE(node.run_until([&] { return get_disk_percent(node) > 90; }));
+  node.get_sync_points().hold("storage.before_delete_file");
+  node.wait_until_held("storage.before_delete_file");
+  replica->get_compactions().set_paused(true);
+  node.run_for(3s);
+  ASSERT_GT(budget.get_used_bytes(), budget.get_limit_bytes(SpacePriority::write));
+  EXPECT_LT(budget.get_retained_bytes(), retained_bytes + (64 * kibibyte));
+  EXPECT_TRUE(budget.expects_space(node.get_time()));
+  node.write_rows(replica, 1);
+
+  node.get_sync_points().release_all();
+  node.run_for(1s);
+  EXPECT_EQ(budget.get_retained_bytes(), budget.get_used_bytes());
+  EXPECT_TRUE(node.has_consistent_space());
+}
+
 // One shard of the demo: 90% full, two thirds pinned, and throttled major and split compactions under load.
 TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
   TestNode node({.capacity_bytes = 64 * mebibyte});

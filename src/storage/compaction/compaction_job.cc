@@ -60,6 +60,13 @@ class CompactionJob {
         space_(std::make_shared<SpaceReservation>(std::move(resources.space))),
         inputs_(list_files(plan.inputs)) {}
 
+  CompactionJob(CompactionJob&&) = delete;
+  ~CompactionJob() {
+    writers_.clear();
+    unpublished_files_.clear();
+    shard_.registry.keep_working_space(space_);
+  }
+
   Task<Result<>> run() {
     // The claim may have ended, and the inputs may have changed, before the first step.
     CO_RETURN_IF_ERROR(check_stop(claim_.stop.get_token()));
@@ -187,6 +194,7 @@ class CompactionJob {
     }
     return {.compaction = group_->policy.options,
             .windows_per_run = plan_.windows_per_run,
+            .space_recipient = space_,
             .stop = claim_.stop.get_token(),
             .epoch = get_max(&FileInfo::epoch),
             .overwrite_time = get_max(&FileInfo::overwrite_time),

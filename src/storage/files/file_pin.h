@@ -37,6 +37,7 @@ struct RegistryEntry {
   bool is_being_deleted = false;
   bool is_renamed = false;  // Another entry has adopted the file.
   std::weak_ptr<SpaceReservation> space_recipient;
+  std::optional<SpaceReservation> working_space;   // See FileRegistry::keep_working_space().
   std::uint64_t live_bytes = 0;                    // Counted by FileRegistry::update_space_usage().
   std::int64_t pinned_bytes = 0;                   // Counted by DiskBudget::add_pinned_bytes().
   FileState dropped_state = FileState::compacted;  // Applies while no live set holds the file.

@@ -20,6 +20,10 @@ Result<> ignore_not_found(Result<> result) {
   return result || result.error().code == ErrorCode::not_found ? Result<>() : std::move(result);
 }
 
+std::uint64_t get_allocated_bytes(const RegistryEntry& entry) {
+  return entry.charge ? round_up_to_blocks(entry.info.size_bytes) : entry.reservation.get_bytes();
+}
+
 std::uint64_t& select_counter(SpaceUsage& usage, const RegistryEntry& entry) {
   const std::array<std::pair<FileHolder, std::uint64_t*>, 5> counters = {{
       {FileHolder::live_set, &usage.live_bytes},
@@ -234,8 +238,7 @@ std::optional<FilePin> FileRegistry::try_pin(FileId file, FileHolder holder) {
 SpaceUsage FileRegistry::get_space_usage() const {
   SpaceUsage usage{.live_bytes = live_bytes_};
   for (const RegistryEntry* entry : uncounted_entries_) {
-    select_counter(usage, *entry) +=
-        entry->charge ? round_up_to_blocks(entry->info.size_bytes) : entry->reservation.get_bytes();
+    select_counter(usage, *entry) += get_allocated_bytes(*entry);
   }
   return usage;
 }
@@ -286,7 +289,7 @@ void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
   }
   if (std::ranges::max(entry.pin_counts) == 0) {
     entry.is_being_deleted = true;
-    pending_deletions_.insert(++deletion_count_);
+    pending_deletions_.emplace(++deletion_count_, &entry);
     // In the foreground class of a saturated shard, each step would wait behind all queued requests.
     tasks_.spawn(run_deletion(entry, deletion_count_), SchedulingClass::flush);
   } else {
@@ -301,10 +304,12 @@ Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_n
     // The charge of a deleted file goes first, because other shards watch the count.
     if (result) {
       entry.charge.reset();
+      entry.reservation.release();
       if (const std::shared_ptr<SpaceReservation> recipient = entry.space_recipient.lock()) {
         recipient->refill_working_space(round_up_to_blocks(entry.info.size_bytes));
       }
     }
+    entry.working_space.reset();
     durable_pins_.clear_pinned_bytes(entry);
     entries_changed_.notify_all();
     if (result) {
@@ -340,10 +345,18 @@ Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
   co_return ignore_not_found(co_await removal);
 }
 
+void FileRegistry::keep_working_space(const std::shared_ptr<SpaceReservation>& working_space) {
+  for (RegistryEntry* entry : std::views::values(pending_deletions_)) {
+    if (entry->space_recipient.lock() == working_space) {
+      entry->working_space = working_space->split_working_space(get_allocated_bytes(*entry));
+    }
+  }
+}
+
 Task<> FileRegistry::wait_for_deletions(std::stop_token stop) {
   co_await entries_changed_.wait_until(
       [this, last_deletion = deletion_count_] {
-        return pending_deletions_.empty() || *pending_deletions_.begin() > last_deletion;
+        return pending_deletions_.empty() || pending_deletions_.begin()->first > last_deletion;
       },
       std::move(stop));
 }

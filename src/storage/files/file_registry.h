@@ -59,6 +59,9 @@ class FileRegistry {
   Task<Result<>> sync_directory() { return directory_syncs_.commit(); }
   // Waits until each deletion that has begun has succeeded, or has failed once, or until `stop` is requested.
   Task<> wait_for_deletions(std::stop_token stop = {});
+  // Call before the release of `working_space`. Each file that is being deleted, and has it as its recipient,
+  // keeps its part. It would otherwise count as data that stays, and fill the disk for every other writer.
+  void keep_working_space(const std::shared_ptr<SpaceReservation>& working_space);
   [[nodiscard]] std::uint64_t sum_held_bytes(const std::vector<FileInfo>& files, FileHolder holder) const;
   // REQUIRES: the caller holds a pin.
   Task<Result<Bytes>> read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size,
@@ -98,7 +101,7 @@ class FileRegistry {
   boost::unordered_flat_set<const RegistryEntry*> uncounted_entries_;
   DescriptorCache descriptors_;
   Condition entries_changed_;
-  std::set<std::uint64_t> pending_deletions_;
+  std::map<std::uint64_t, RegistryEntry*> pending_deletions_;  // By the number of the deletion.
   std::uint64_t deletion_count_ = 0;
   Semaphore deletion_permits_;
   bool is_deletion_enabled_ = false;

@@ -91,6 +91,16 @@ void SpaceReservation::shrink_working_space(std::uint64_t bytes) {
   budget_->queue_->notify_waiters();
 }
 
+SpaceReservation SpaceReservation::split_working_space(std::uint64_t bytes) {
+  SpaceReservation part(*budget_, priority_);
+  if (is_working_space_) {
+    part.is_working_space_ = true;
+    part.working_bytes_ = std::min(bytes, working_bytes_ - bytes_);
+    working_bytes_ -= part.working_bytes_;
+  }
+  return part;
+}
+
 DiskBudget::DiskBudget(std::uint64_t capacity_bytes)
     : capacity_bytes_(capacity_bytes),
       effective_capacity_bytes_(capacity_bytes),

@@ -72,6 +72,8 @@ class SpaceReservation {
   void refill_working_space(std::uint64_t bytes);
   // For working space. Gives up the `bytes` that have replaced an input which a pin keeps on disk.
   void shrink_working_space(std::uint64_t bytes);
+  // For working space. Moves up to `bytes` of what files have taken to the result, which has no unused bytes.
+  [[nodiscard]] SpaceReservation split_working_space(std::uint64_t bytes);
 
  private:
   friend DiskBudget;

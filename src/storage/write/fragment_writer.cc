@@ -242,7 +242,9 @@ void FragmentWriter::cut_rows_by_window(PartitionChunk& chunk) {
 
 FragmentWriter::OpenFile& FragmentWriter::open_file(OutputRun& run) {
   if (!run.file) {
-    FileOutput output(shard_.runtime.file_system, shard_.registry.allocate_file(options_.holder));
+    FilePin file = shard_.registry.allocate_file(options_.holder);
+    file.set_space_recipient(options_.space_recipient);
+    FileOutput output(shard_.runtime.file_system, std::move(file));
     run.id = run.id.value_or(output.get_id());
     SSTableWriter writer(output.get_id(), *run.id, shard_.runtime.version_gate.is_active(4));
     run.file.emplace(std::move(output), std::move(writer));

@@ -27,6 +27,7 @@ struct FragmentOptions {
   std::size_t max_window_count = 64;
   std::int64_t windows_per_run = 1;  // Above 1, a later compaction cuts each run again.
   FileHolder holder = FileHolder::compaction;
+  std::weak_ptr<SpaceReservation> space_recipient;  // Of each file. See FilePin::set_space_recipient().
   std::stop_token stop;
   std::uint64_t epoch = 0;
   // The latest FileInfo::overwrite_time of the files among the sources.
