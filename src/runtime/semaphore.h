@@ -36,11 +36,13 @@ class Semaphore {
  private:
   Permit create_permit(std::size_t unit_count, const std::source_location& location);
   void release(std::size_t unit_count, std::uint64_t observed_id);
-  void wake_first_waiter();
+  void wake_waiters();
 
   std::size_t capacity_;
   std::size_t available_;
   std::list<Condition> waiters_;
+  // The waiters before it are runnable. Only a hint, because the first waiter is always woken.
+  std::list<Condition>::iterator first_suspended_waiter_ = waiters_.end();
 };
 
 }  // namespace tabletdb

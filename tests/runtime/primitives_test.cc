@@ -152,6 +152,35 @@ TEST_F(PrimitivesTest, WaitForAllKeepsOrder) {
   });
 }
 
+// Each yield() is one pass through the run queue, in which further requests arrive.
+TEST_F(PrimitivesTest, SemaphoreWaitersDoNotAccumulateAfterAStall) {
+  constexpr std::size_t arrival_count = 50;
+  for (const std::size_t capacity : {1, 16}) {
+    Semaphore semaphore(capacity);
+    std::vector<std::size_t> grant_order;
+    const auto use_semaphore = [&](std::size_t index) -> Task<> {
+      const auto permit = co_await semaphore.acquire();
+      grant_order.push_back(index);
+    };
+    run([&]() -> Task<> {
+      std::optional<Semaphore::Permit> stall = semaphore.try_acquire(capacity);
+      for (std::size_t pass = 0; pass < 40; ++pass) {
+        for (std::size_t index = 0; index < arrival_count; ++index) {
+          tasks.spawn(use_semaphore((pass * arrival_count) + index));
+        }
+        co_await yield();
+        if (pass == 20) {
+          EXPECT_GT(semaphore.get_waiter_count(), 20 * arrival_count);
+          stall.reset();
+        }
+      }
+      EXPECT_LE(semaphore.get_waiter_count(), 2 * arrival_count);
+    });
+    EXPECT_EQ(grant_order.size(), 40 * arrival_count);
+    EXPECT_TRUE(std::ranges::is_sorted(grant_order));
+  }
+}
+
 TEST_F(PrimitivesTest, SemaphoreKeepsFifoOrderAndCapacityUnderTimeoutsAndCancellation) {
   constexpr std::size_t capacity = 10;
   Semaphore semaphore(capacity);
