@@ -24,6 +24,12 @@ constexpr std::size_t max_delayed_batch_bytes = 8 * kibibyte;
 // skipped leaves more of the memory to those that are not behind yet.
 constexpr std::size_t lagging_backlog_weight = 4;
 constexpr Duration skipped_lag_duration = 1s;
+// A destination whose calls have waited this long gets only the writes that need it. Its queue would
+// otherwise grow until those time out, because the backlogs of all coordinators add up in it.
+constexpr Duration max_queue_delay = 500ms;
+// The queue of a saturated destination takes this long times the factor of its overload.
+constexpr Duration max_repeated_queue_delay = 125ms;
+constexpr Duration queue_delay_validity = 3s;
 // A destination without credit counts as stalled after this long without an acknowledgement.
 constexpr Duration stalled_destination_timeout = 250ms;
 // Clients with a usual concurrency limit stay below this, so a stall delays them but fails none.
@@ -112,6 +118,7 @@ void WriteSender::start_round(const WriteRoundPointer& round) {
             .error();
     return;
   }
+  round->skipped_slots |= find_delayed_slots(*round);
   for (std::size_t slot = 0; slot < round->quorum.tablet->replicas.size(); ++slot) {
     if (round->skipped_slots[slot]) {
       context_.runtime.sync_points.mark("coordinator.write.skipped_replica");
@@ -138,6 +145,31 @@ bool WriteSender::has_credit(const WriteDestination& destination) const {
   const bool is_behind = context_.runtime.executor.get_time() < destination.lag_end_time;
   return ((is_behind ? lagging_backlog_weight : 1) * destination.backlog_bytes) + backlog_bytes_ <
          limit_bytes;
+}
+
+WriteRound::SlotSet WriteSender::find_delayed_slots(const WriteRound& round) {
+  const auto& replicas = round.quorum.tablet->replicas;
+  const TimePoint now = context_.runtime.executor.get_time();
+  WriteRound::SlotSet delayed_slots;
+  for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
+    WriteDestination& destination = *round.destinations[slot];
+    const Duration max_delay = now < destination.delay_end_time ? max_repeated_queue_delay : max_queue_delay;
+    if (destination.streams[std::to_underlying(round.priority)].unanswered_calls.has_queue_since(now -
+                                                                                                 max_delay)) {
+      delayed_slots.set(slot);
+      destination.delay_end_time = now + queue_delay_validity;
+    }
+  }
+  if (delayed_slots.none()) {
+    return {};
+  }
+  // If two slow replicas were skipped in turn, every read would have to repair one of them.
+  WriteRound::SlotSet timely_slots;
+  for (const auto& [slot, replica] : std::views::enumerate(replicas)) {
+    timely_slots[slot] = !round.skipped_slots[slot] && now >= round.destinations[slot]->delay_end_time &&
+                         context_.is_responsive(replica);
+  }
+  return round.is_quorum(timely_slots) ? delayed_slots : WriteRound::SlotSet();
 }
 
 bool WriteSender::should_refuse(const WriteRound& round) const {
@@ -240,7 +272,11 @@ Task<> WriteSender::send_batch(BatchPointer batch) {
                                                        : "coordinator.write.batched");
   const TimePoint send_time = clock.get_time();
   const std::uint64_t sequence = batch->is_deferred ? 0 : stream.window.record_send(send_time);
+  if (!batch->is_deferred) {
+    stream.unanswered_calls.record_send(send_time);
+  }
   const auto response = co_await call_destination(*batch);
+  stream.unanswered_calls.record_end(send_time);
   if (!batch->is_deferred && stream.window.record_response(sequence, clock.get_time() - send_time)) {
     stream.batch_released.notify_all();
   }

@@ -4,13 +4,15 @@
 // It has credit while that backlog is smaller than the unused part of the memory for all backlogs, so slow
 // destinations, however many, leave memory for the others. One without credit is skipped unless the quorum
 // needs it, and catches up later. If it is needed but has stopped acknowledging, only a bounded number of
-// writes wait for it, and the others are refused at once. Single shard.
+// writes wait for it, and the others are refused at once. A destination whose calls stand in a long queue is
+// skipped too, but only if the others can form the quorum. Single shard.
 #pragma once
 
 #include <boost/unordered/unordered_node_map.hpp>
 
 #include "coordinator/batch_window.h"
 #include "coordinator/missed_writes.h"
+#include "coordinator/unanswered_calls.h"
 #include "coordinator/write_round.h"
 #include "runtime/task_group.h"
 
@@ -21,6 +23,7 @@ struct OutgoingWriteBatch;
 struct BatchStream {
   OutgoingWriteBatch* open_batch = nullptr;  // The newest one, until it is sent.
   BatchWindow window;
+  UnansweredCalls unanswered_calls;
   Condition batch_released;  // Notified when the batch that waits for `window` may be sent.
 };
 
@@ -28,6 +31,7 @@ struct WriteDestination {
   std::size_t backlog_bytes = 0;
   TimePoint acknowledgement_time;                   // Of the last batch of which it applied every write.
   TimePoint lag_end_time;                           // Shortly after it was last skipped.
+  TimePoint delay_end_time;                         // Some seconds after it last had a long queue.
   std::array<BatchStream, priority_count> streams;  // Indexed by Priority.
 };
 
@@ -51,6 +55,8 @@ class WriteSender {
   using BatchPointer = std::shared_ptr<OutgoingWriteBatch>;
 
   [[nodiscard]] bool has_credit(const WriteDestination& destination) const;
+  // The replicas with a long queue, if the others can form the quorum.
+  [[nodiscard]] WriteRound::SlotSet find_delayed_slots(const WriteRound& round);
   [[nodiscard]] bool should_refuse(const WriteRound& round) const;
   [[nodiscard]] std::optional<std::size_t> select_skipped_voter(const WriteRound& round) const;
   void add_to_batch(const WriteRoundPointer& round, std::size_t slot);

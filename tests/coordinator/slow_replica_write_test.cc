@@ -37,6 +37,22 @@ class SlowReplicaWriteTest : public testing::Test {
     return latencies;
   }
 
+  // Starts a write of 1 KiB in each millisecond, and waits for all.
+  void write_at_fixed_rate(Duration duration) {
+    cluster.run([&](server::Shard& shard) -> Task<> {
+      const auto write_row = [&](Partition partition) -> Task<> {
+        EXPECT_TRUE(
+            co_await shard.coordinator->write(schema, partition, Consistency::quorum, get_time() + 5s));
+      };
+      TaskGroup writes(shard.runtime.executor);
+      for (const TimePoint end_time = get_time() + duration; get_time() < end_time;) {
+        writes.spawn(write_row(make_row_write(schema, ++last_key, 0, Bytes(kibibyte, 'x'), 1)));
+        co_await sleep_for(1ms);
+      }
+      co_await writes.join();
+    });
+  }
+
   // The node answers heartbeats, but its writes wait once its log is full.
   SyncPoints& stall_flushes() {
     SyncPoints& points = cluster.get_shard(2).runtime.sync_points;
@@ -76,6 +92,54 @@ TEST_F(SlowReplicaWriteTest, AReplicaWithoutCreditGetsTheWritesThatNeedIt) {
   points.release_all();
   write_group(Consistency::all);
   EXPECT_GT(count_hits("coordinator.write.skipped_replica"), skipped_count);
+}
+
+// The memory for its backlog would last for ten seconds of its work.
+TEST_F(SlowReplicaWriteTest, ASaturatedReplicaAnswersTheWritesThatNeedItInTime) {
+  cluster.get_shard(2).runtime.sync_points.hold("repair.catch_up.before_pull");  // It would share the link.
+  cluster.get_simulation().set_link_bandwidth(SimulatedCluster::get_host(2), 300'000);
+  write_at_fixed_rate(8s);
+  EXPECT_LT(write_group(Consistency::all), 2500ms);
+
+  cluster.get_simulation().set_link_bandwidth(SimulatedCluster::get_host(2), 100'000'000);
+  cluster.get_simulation().run_for(1s);
+  const std::size_t skipped_count = count_hits("coordinator.write.skipped_replica");
+  write_at_fixed_rate(1s);
+  EXPECT_EQ(count_hits("coordinator.write.skipped_replica"), skipped_count);
+}
+
+TEST_F(SlowReplicaWriteTest, AShortStallSkipsNoWrite) {
+  write_group(Consistency::all);
+  cluster.get_process(2).set_paused(true);
+  write_at_fixed_rate(400ms);
+  EXPECT_EQ(count_hits("coordinator.write.skipped_replica"), 0);
+}
+
+TEST_F(SlowReplicaWriteTest, TwoSlowReplicasAreNotSkippedInTurn) {
+  const auto stall_replica = [&](std::size_t node_index) {
+    cluster.get_process(node_index).set_paused(true);
+    write_at_fixed_rate(800ms);
+    cluster.get_process(node_index).set_paused(false);
+    cluster.get_simulation().run_for(200ms);
+    return count_hits("coordinator.write.skipped_replica");
+  };
+  write_group(Consistency::all);
+  const std::size_t skipped_count = stall_replica(1);
+  EXPECT_GT(skipped_count, 0);
+  EXPECT_EQ(stall_replica(2), skipped_count);
+}
+
+TEST(UnansweredCalls, ACallThatWasOvertakenIsNoQueue) {
+  coordinator::UnansweredCalls calls;
+  for (int index = 0; index < 10; ++index) {
+    calls.record_send(TimePoint(index * 1s));
+  }
+  EXPECT_TRUE(calls.has_queue_since(TimePoint(1s)));
+  calls.record_end(TimePoint(2s));
+  EXPECT_FALSE(calls.has_queue_since(TimePoint(3s)));
+  EXPECT_TRUE(calls.has_queue_since(TimePoint(4s)));
+  calls.record_end(TimePoint(6s));
+  EXPECT_FALSE(calls.has_queue_since(TimePoint(20s)));
 }
 
 TEST_F(SlowReplicaWriteTest, ExcessWritesAreRefusedAtOnceIfNoQuorumHasCredit) {
