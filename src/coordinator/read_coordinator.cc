@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration min_hedge_delay = 2ms;
 constexpr Duration max_hedge_delay = 50ms;
+constexpr Duration max_slow_replica_hedge_delay = 500ms;
 constexpr Duration latency_probe_timeout = 1s;
 // A round of a snapshot cannot be hedged. After this delay, the partition is read again from any quorum.
 constexpr Duration snapshot_hedge_delay = 500ms;
@@ -371,9 +372,13 @@ Task<Result<>> ReadCoordinator::collect_responses(const std::shared_ptr<Round>& 
     if (round->is_table_dropped || get_possible_count() < round->get_required_count()) {
       co_return std::unexpected(round->describe_missing_quorum());
     }
-    const TimePoint hedge_time = sent_count < slots.size()
-                                     ? start_time + hedge_delay * static_cast<int>(hedge_count + 1)
-                                     : no_deadline;
+    TimePoint hedge_time = no_deadline;
+    if (sent_count < slots.size()) {
+      // A replica cannot tell that a read has lost, so early hedges would lengthen the queue of a slow one.
+      const Duration latency = ranking_.get_latency(round->quorum.tablet->replicas[slots[sent_count]]);
+      hedge_time = start_time + std::max(hedge_delay * static_cast<int>(hedge_count + 1),
+                                         std::min(latency, max_slow_replica_hedge_delay));
+    }
     if (co_await round->changed.wait({}, hedge_time) == WaitStatus::timed_out) {
       context_.runtime.sync_points.mark("coordinator.read.hedged");
       ++hedge_count;
@@ -463,8 +468,11 @@ Task<> ReadCoordinator::probe_replica(topology::TabletPointer tablet, std::size_
   context_.runtime.sync_points.mark("coordinator.read.probed");
   request.command.row_limit = 1;
   request.snapshot.reset();
-  const TimePoint deadline = context_.runtime.executor.get_deadline(latency_probe_timeout);
-  std::ignore = co_await send_read(*tablet, slot, request, deadline, senders_.get_stop_token());
+  const TimePoint start_time = context_.runtime.executor.get_time();
+  if (co_await send_read(*tablet, slot, request, start_time + latency_probe_timeout,
+                         senders_.get_stop_token())) {
+    ranking_.record_probe(tablet->replicas[slot], context_.runtime.executor.get_time() - start_time);
+  }
 }
 
 Task<> ReadCoordinator::read_from_replica(std::shared_ptr<Round> round, std::size_t slot) {

@@ -7,6 +7,9 @@ namespace {
 // Lower latencies count as equal, so that healthy replicas share the reads.
 constexpr Duration min_ranked_latency = 1ms;
 constexpr Duration latency_probe_interval = 100ms;
+// Every coordinator sends probes, so a replica gets fewer from each the slower it is.
+constexpr int probe_latency_factor = 10;
+constexpr Duration max_latency_probe_interval = 5s;
 constexpr Duration lag_penalty_duration = 2s;
 // A read with a repair takes a second round trip and a log sync.
 constexpr int lag_penalty_factor = 6;
@@ -45,7 +48,8 @@ std::optional<std::size_t> ReplicaRanking::take_probe_slot(const topology::Table
     if (get_latency(replica) > get_latency(tablet.replicas[slots[used_count - 1]]) * 3 / 2 &&
         now >= get_state(replica).next_probe_time && context_.is_responsive(replica)) {
       get_state(replica).next_probe_time =
-          now + std::max(latency_probe_interval, context_.runtime.background_throttle.get_job_interval());
+          now + std::max({latency_probe_interval, context_.runtime.background_throttle.get_job_interval(),
+                          std::min(probe_latency_factor * get_latency(replica), max_latency_probe_interval)});
       return slots[index];
     }
   }
@@ -56,6 +60,11 @@ void ReplicaRanking::record_latency(const topology::ReplicaLocation& replica, Du
   // It rises faster than it falls, because the slow responses of a replica decide the tail latency.
   Duration& average = get_state(replica).latency;
   average += (latency - average) / (latency > average ? 4 : 8);
+}
+
+void ReplicaRanking::record_probe(const topology::ReplicaLocation& replica, Duration latency) {
+  Duration& average = get_state(replica).latency;
+  average = std::min(average, (average + latency) / 2);
 }
 
 void ReplicaRanking::record_min_latency(const topology::ReplicaLocation& replica, Duration latency) {

@@ -22,8 +22,11 @@ class ReplicaRanking {
   // reads. The caller measures it with an extra read, for which no client waits.
   [[nodiscard]] std::optional<std::size_t> take_probe_slot(const topology::TabletRecord& tablet,
                                                            const SlotList& slots, std::size_t used_count);
+  [[nodiscard]] Duration get_latency(const topology::ReplicaLocation& replica);
 
   void record_latency(const topology::ReplicaLocation& replica, Duration latency);
+  // In addition, for a successful probe. Those are rare, so each counts more towards a recovery.
+  void record_probe(const topology::ReplicaLocation& replica, Duration latency);
   // For a request that was cancelled after `latency`.
   void record_min_latency(const topology::ReplicaLocation& replica, Duration latency);
   // The replica lacks writes or fails, so a read from it would probably need a repair or another replica.
@@ -39,7 +42,6 @@ class ReplicaRanking {
   [[nodiscard]] ShardState& get_state(const topology::ReplicaLocation& replica) {
     return states_[{replica.node, replica.shard}];
   }
-  [[nodiscard]] Duration get_latency(const topology::ReplicaLocation& replica);
 
   const RequestContext& context_;
   boost::unordered_flat_map<std::pair<NodeId, ShardIndex>, ShardState> states_;  // Never iterated.

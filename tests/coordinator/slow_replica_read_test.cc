@@ -65,6 +65,27 @@ TEST_F(SlowReplicaReadTest, ReadsAvoidASlowReplicaAndReturnToItWhenItRecovers) {
   EXPECT_LE(measure_p99(), 2 * steady_p99);
 }
 
+// Every coordinator sends these reads, so in a large cluster they would be most of the replica's work.
+TEST_F(SlowReplicaReadTest, AVerySlowReplicaGetsFewProbesAndHedges) {
+  const auto read_for = [&](Duration duration) {
+    for (const TimePoint end_time = get_time() + duration; get_time() < end_time;) {
+      check_read(0, 0, {});
+      cluster.get_simulation().run_for(10ms);
+    }
+    return cluster.get_hit_counts();
+  };
+  delay_responses(1, 80ms);
+  delay_responses(2, 400ms);
+  auto initial_counts = read_for(30s);
+  auto counts = read_for(20s);
+  EXPECT_LE(counts["coordinator.read.probed"] - initial_counts["coordinator.read.probed"], 10);
+  EXPECT_EQ(counts["coordinator.read.hedged"], initial_counts["coordinator.read.hedged"]);
+
+  delay_responses(2, 0s);
+  read_for(20s);
+  EXPECT_LT(check_read(0, 0, {}), 80ms);
+}
+
 TEST_F(SlowReplicaReadTest, AReadRepairEndsOnTheMajorityThatStoresItFirst) {
   constexpr std::int64_t key_count = 10;
   for (std::int64_t key = 0; key < key_count; ++key) {
