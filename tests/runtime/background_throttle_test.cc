@@ -266,6 +266,7 @@ TEST_F(BackgroundThrottleTest, StartsFourMovesPerSecondAtTheFloorOfACoreOfItsOwn
 }
 
 TEST_F(BackgroundThrottleTest, StartsOneMoveAndFourRebuildsPerSecondAtTheFloor) {
+  simulation.set_step_duration(170us);  // The mean wait for the core then stays above 1 ms.
   start_requests();
   start_neighbors();
   simulation.run_for(2s);
@@ -277,7 +278,8 @@ TEST_F(BackgroundThrottleTest, StartsOneMoveAndFourRebuildsPerSecondAtTheFloor) 
       }
     });
   }
-  simulation.run_for(4900ms);
+  EXPECT_FALSE(
+      simulation.run_until([&] { return throttle.get_level() < BackgroundThrottle::max_level; }, 4995ms));
   EXPECT_EQ(started_counts[BackgroundJob::move], 5);
   EXPECT_EQ(started_counts[BackgroundJob::rebuild], 20);
   // The waiting jobs are cancelled at once.
