@@ -105,7 +105,7 @@ def compute_figures(observed: Observations, relief_time: float | None = None) ->
         max_compaction_wait_seconds=max(
             (move["compaction_wait_seconds"] for move in observed.moves), default=0
         ),
-        releases=_measure_releases(observed),
+        releases=measure_releases(observed),
         relief_seconds=relief_time - observed.scale_out_time,
         copy_seconds=(find_relief_time(observed, observed.initial_node_count) or math.inf)
         - observed.scale_out_time,
@@ -177,7 +177,7 @@ def _compute_held_upload_seconds(observed: Observations, relief_time: float) -> 
     return max(bytes_by_node.values(), default=0) / observed.upload_rate
 
 
-def _measure_releases(observed: Observations) -> FileReleases:
+def measure_releases(observed: Observations) -> FileReleases:
     uploads = {(upload.node, upload.shard, upload.file_id): upload for upload in observed.uploads}
     unheld_delays, handed_over_delays = [], []
     held_delays: dict[bool, list[float]] = defaultdict(list)  # By whether the node had a fault.

@@ -76,7 +76,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--binary", type=Path, default=BINARY, help="of the nodes; the load generator is this tree's")
     add("--nodes", type=int, dest="node_count", help="initial nodes")
     add("--added-nodes", type=count, dest="added_node_count", help="default: a third of each rack")
-    add("--shards", type=count, default=1, help="of each node")
+    add("--shards", type=count, dest="shard_count", help="of each node")
     add("--shard-mib", type=count, dest="shard_mebibytes", help="disk capacity of each shard")
     add("--replicas-per-core", type=count, help="fewer replicas have larger files")
     add("--load-fraction", type=number, help="multiplies the offered request rate")
@@ -143,16 +143,17 @@ def find_usage_error(variant: Variant, arguments: argparse.Namespace) -> str | N
 def create_hardware(variant: Variant, arguments: argparse.Namespace) -> Hardware:
     cpus = sorted(os.sched_getaffinity(0))
     node_count = variant.count_nodes()
-    if len(cpus) <= node_count * arguments.shards:
+    if len(cpus) <= node_count * variant.shard_count:
         print(f"warning: the nodes and the load generator share {len(cpus)} CPUs", file=sys.stderr)
     hardware = Hardware(
         arguments.binary.resolve(),
         cpus,
-        arguments.shards,
+        variant.shard_count,
         variant.shard_mebibytes * 2**20,
         variant.link_bytes_per_second_per_core,
+        has_node_mounts=variant.disk == "memory" and variant.has_small_rows,
         # With several nodes on each CPU, etcd would get too little of a shared one.
-        reserved_cpu_count=len(cpus) // 4 if node_count * arguments.shards > 2 * len(cpus) else 0,
+        reserved_cpu_count=len(cpus) // 4 if node_count * variant.shard_count > 2 * len(cpus) else 0,
     )
     create_links(node_count + 1)  # The last one is for a second client.
     if variant.disk != "shared":

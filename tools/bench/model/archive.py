@@ -48,13 +48,22 @@ class PositionArchive:
         )
         self._expiry_time = round(time.time() + fill_seconds + LOAD_SECONDS)
         logging.info("generating %.0f million rows, with %.0f s for the fill", row_count / 1e6, fill_seconds)
-        self._generate_backup(hardware.cpus, max(1, round(row_count / DAY_COUNT / ROWS_PER_PARTITION)))
+        # Under the default target size, larger tablets would split.
+        has_large_tablets = variant.replicas_per_core < Variant.replicas_per_core
+        self._generate_backup(
+            hardware.cpus,
+            max(1, round(row_count / DAY_COUNT / ROWS_PER_PARTITION)),
+            hardware.shard_bytes // variant.replicas_per_core if has_large_tablets else 0,
+        )
         with load.start(cluster, requests=0, first_vehicle=FIRST_LIVE_VEHICLE) as process:
             load.finish(process)
         cluster.execute(f"DROP TABLE {KEYSPACE}.positions")
         logging.info("restoring the rows")
         cluster.run("restore", self._location, "--table", f"{KEYSPACE}.positions")
         shutil.rmtree(self._location)
+        if variant.has_distinct_files:
+            logging.info("compacting the rows")
+            cluster.run("compact", f"{KEYSPACE}.positions")
         self._level = cluster.count_live_bytes() / core_count / hardware.shard_bytes
         load.fill_disks(cluster, variant.fill_fraction)
 
@@ -80,14 +89,14 @@ class PositionArchive:
             "verification_seconds": time.monotonic() - start_time,
         }
 
-    def _generate_backup(self, cpus: list[int], vehicle_count: int) -> None:
+    def _generate_backup(self, cpus: list[int], vehicle_count: int, target_tablet_bytes: int) -> None:
         options = {
             "location": self._location,
             "state": self._state,
             "vehicles": vehicle_count,
             "days": DAY_COUNT,
             "tablet-depth": self._tablet_count.bit_length() - 1,
-            "target-tablet-bytes": 0,
+            "target-tablet-bytes": target_tablet_bytes,
             "first-expiry": self._expiry_time,
             "threads": len(cpus),
         }

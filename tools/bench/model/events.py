@@ -1,6 +1,7 @@
 """A scale-out and a replacement, each timed against the floor that the links or the disks set."""
 
 import logging
+import shutil
 import statistics
 import time
 from collections.abc import Sequence
@@ -40,6 +41,8 @@ def measure_levels(cluster: ModelCluster, node_count: int) -> list[float]:
     """The fraction of each of the first nodes' capacity that is in use on the file system."""
     if disks := cluster.hardware.disks:
         sizes = [disk.measure_used_bytes() for disk in disks[:node_count]]
+    elif cluster.hardware.has_node_mounts:
+        sizes = [shutil.disk_usage(node.data_directory).used for node in cluster.nodes[:node_count]]
     else:
         sizes = [measure_directory(node.data_directory, node.pid)[0] for node in cluster.nodes[:node_count]]
     return [size / cluster.hardware.get_node_bytes() for size in sizes]

@@ -1,12 +1,12 @@
-"""The faults of one node during a scale-out."""
+"""The faults of nodes during a scale-out."""
 
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 
 from tools.bench.model.cluster import ModelCluster
-from tools.faults.degradation import starve_process
+from tools.faults.degradation import starve_process, throttle_cpu
 from tools.support.local_cluster import pause_processes
 
 DEGRADED_NODE_INDEX = 1  # The slow source, or the node with the fault.
@@ -46,3 +46,15 @@ def inject_fault(name: str, cluster: ModelCluster, delay_seconds: float) -> None
     time.sleep(delay_seconds)
     with FAULTS[name](cluster):
         time.sleep(FAULT_SECONDS)
+
+
+@contextlib.contextmanager
+def throttle_nodes(cluster: ModelCluster, cpu_fractions: Mapping[int, float]) -> Iterator[None]:
+    """`cpu_fractions` is by node index, and relative to an initial node's share of the nodes' CPUs."""
+    hardware = cluster.hardware
+    cpus = {cpu for index in range(len(cluster.nodes)) for cpu in hardware.get_node_cpus(index)}
+    with contextlib.ExitStack() as stack:
+        for index, fraction in cpu_fractions.items():
+            cpu_count = fraction * len(cpus) / len(cluster.nodes)
+            stack.enter_context(throttle_cpu(cluster.nodes[index].pid, cpu_count))
+        yield

@@ -20,7 +20,7 @@ from tools.bench.model.cluster import (
     remove_link_limit,
     use_cpus,
 )
-from tools.bench.model.faults import DEGRADED_NODE_INDEX, FAULT_SECONDS, inject_fault
+from tools.bench.model.faults import DEGRADED_NODE_INDEX, FAULT_SECONDS, inject_fault, throttle_nodes
 from tools.bench.model.fill_cache import start_filled_cluster
 from tools.bench.model.latency import STEADY_SECONDS, WARMUP_SECONDS, Period, compute_latency_figures
 from tools.bench.model.load import (
@@ -33,6 +33,7 @@ from tools.bench.model.load import (
 )
 from tools.bench.model.metrics import sum_metric
 from tools.bench.model.probes import Probes, format_percentiles
+from tools.bench.model.releases import ReleaseMonitor
 from tools.bench.model.settings import Variant
 from tools.bench.resources import evict_page_cache, read_cpu_seconds
 from tools.bench.targets import format_figures
@@ -70,6 +71,7 @@ class Scenario:
         self._core_count = variant.node_count * hardware.shard_count
         self._dead_node_bytes = 0
         self._backup_id = ""
+        self._cpu_fractions: dict[int, float] = {}  # Of the slow nodes, by index.
         self._client_cpus = hardware.get_client_cpus(self._link_count)
         tool_fraction = MANY_NODES_TOOL_CPU_FRACTION if hardware.reserved_cpu_count else TOOL_CPU_FRACTION
         load_cpu_count = len(self._client_cpus) - int(tool_fraction * len(self._client_cpus))
@@ -146,17 +148,26 @@ class Scenario:
         for index in range(self._link_count):
             is_slow = self._variant.has_slow_source and index == DEGRADED_NODE_INDEX
             limit_link(index, self._link_rate * (SLOW_FRACTION if is_slow else 1))
+        if fractions := self._variant.slow_cpu_fractions:
+            leader_index = cluster.find_leader_index()
+            indexes = [(leader_index + offset) % len(self._racks) for offset in range(len(fractions) + 1)]
+            cluster.admin_index = indexes.pop()
+            self._cpu_fractions = dict(zip(indexes, fractions, strict=True))
+            logging.info("fractions of the CPU time, by node: %s", self._cpu_fractions)
         if self._variant.event == "replace":
             name = cluster.nodes[DEGRADED_NODE_INDEX].name
             self._dead_node_bytes = events.get_live_bytes(cluster, name)
             cluster.kill_process(name)
             cluster.wait_for_nodes()
 
+    def _list_faulty_indexes(self) -> list[int]:
+        return [*self._cpu_fractions, *([] if self._variant.fault == "none" else [DEGRADED_NODE_INDEX])]
+
     def _start_load(self, cluster: ModelCluster) -> tuple[BenchProcess, float]:
         """Also returns its requests for each second."""
         options = LIVE_MIX | {"threads": len(self._load_cpus)}
-        if self._variant.fault != "none":
-            hosts = [get_host(index) for index in range(self._link_count) if index != DEGRADED_NODE_INDEX]
+        if faulty_indexes := self._list_faulty_indexes():
+            hosts = [get_host(index) for index in range(self._link_count) if index not in faulty_indexes]
             options |= {"hosts": ",".join(hosts), "no_discovery": True}
         if fraction := self._variant.peak_fraction:
             concurrency = self._core_count * REQUESTS_IN_FLIGHT_PER_CORE
@@ -177,7 +188,7 @@ class Scenario:
                 disks = self._hardware.disks
                 directory = disks[PROBED_SOURCE_INDEX].mount_point if disks else self._directory
                 probes = Probes(directory, PROBED_SOURCE_INDEX, len(self._racks))
-        with process:
+        with process, contextlib.ExitStack() as faults:
             process.wait_for_records("window", WARMUP_SECONDS)
             floor_seconds = events.estimate_floor_seconds(cluster, self._added_racks)
             steady_seconds = self._compute_steady_seconds(floor_seconds)
@@ -189,6 +200,8 @@ class Scenario:
             compacted_bytes = sum_metric(cluster.get_nodes(), "compacted_bytes_total") - compacted_bytes
             if self._variant.has_backup:
                 self._start_backup(cluster, process)
+                releases = ReleaseMonitor(cluster)
+            faults.enter_context(throttle_nodes(cluster, self._cpu_fractions))
             background = self._start_background_work(cluster)
             time.sleep(BACKGROUND_LEAD_SECONDS)
             with pause_processes([self._store.get_pid()] if self._variant.is_store_stalled else []):
@@ -203,6 +216,8 @@ class Scenario:
                 has_fault = self._variant.fault != "none"
                 event = Period(start_time, event.end_time if has_fault else start_time + figures["seconds"])
             background.stop()
+            if self._variant.has_backup:
+                figures |= releases.finish(self._store, start_time)
             process.wait_for_records("window", 2)
             process.process.terminate()
             self._load.finish(process)
@@ -243,11 +258,12 @@ class Scenario:
         splits_small_table = self._variant.has_large_tablets or self._variant.is_store_stalled
         table = "positions" if splits_small_table or self._archive else "sensor_payloads"
         interval_seconds = max(0.5, self._hardware.compute_transfer_seconds(SPLIT_INTERVAL_LEVEL))
+        faulty_index = next(iter(self._list_faulty_indexes()), None)
         return BackgroundWork(
             cluster,
             f"{KEYSPACE}.{table}" if self._variant.has_splits else None,
             interval_seconds,
-            None if self._variant.fault == "none" else cluster.nodes[DEGRADED_NODE_INDEX].name,
+            None if faulty_index is None else cluster.nodes[faulty_index].name,
         )
 
     def _start_backup(self, cluster: ModelCluster, process: BenchProcess) -> None:
@@ -272,6 +288,8 @@ class Scenario:
             cluster.wait_for_nodes()
             cluster.run("restore", self._store.get_location("model"))
             self._load.verify(cluster, checkpoint=self._load.checkpoint)
+            if self._archive:
+                self._archive.verify(cluster, self._load)
 
 
 def measure_scenario(variant: Variant, hardware: Hardware, directory: Path) -> Figures:

@@ -41,6 +41,7 @@ class Variant:
     retry_count: int = 0
     replicas_per_core: int = 100
     has_small_rows: bool = False  # The disks are filled with positions instead of blobs.
+    has_distinct_files: bool = False  # Each replica rewrites those rows. After the restore they share files.
     fill_seconds: float | None = None  # Of small rows. The oldest window expires soon after this time.
     is_dense: bool = False
     schema: str = "positions"  # Or "untuned".
@@ -54,6 +55,9 @@ class Variant:
     has_backup: bool = False  # At a tenth of the link rate.
     is_store_stalled: bool = False
     has_slow_source: bool = False  # With a tenth of the link rate.
+    # Of their CPU time, for the leader and for the initial nodes after it, once the backup has its captures.
+    slow_cpu_fractions: tuple[float, ...] = ()
+    shard_count: int = 1
     has_large_tablets: bool = False
     has_splits: bool = True
     outage_seconds: float = 300
@@ -118,6 +122,20 @@ VARIANTS = {
         link_bytes_per_second_per_core=3.1e9 / 8,
         load_fraction=4340 / 2083,
         replicas_per_core=234,
+    ),
+    # For 8 CPUs. The links and the files are those of the run on 80 machines.
+    "slow-nodes": Variant(
+        has_small_rows=True,
+        has_distinct_files=True,
+        has_backup=True,
+        slow_cpu_fractions=(1 / 12, 1 / 2),
+        disk="memory",
+        node_count=6,
+        shard_count=2,
+        shard_mebibytes=512,
+        link_bytes_per_second_per_core=125e6 / 8,
+        load_fraction=0.25,
+        replicas_per_core=32,
     ),
     "split": replace(PER_CORE, event="split"),
     "compaction": replace(PER_CORE, event="compaction"),

@@ -22,6 +22,8 @@ def list_latency_targets(limit: float, *comparisons: str) -> list[Target]:
 def list_scale_out_targets(variant: Variant) -> list[Target]:
     if variant.disk == "shared":
         return []
+    if variant.slow_cpu_fractions:
+        return [Target("floor_ratio", 2), Target("max_free_seconds", 10)]
     if variant.has_small_rows:
         return [Target("floor_ratio", 1.25 if variant.is_dense else 1.1)]
     if variant.fault != "none" or variant.peak_fraction:
