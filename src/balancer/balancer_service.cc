@@ -21,8 +21,8 @@ constexpr Duration recent_registration_timeout = 250ms;
 constexpr Duration isolation_timeout = node_stall_timeout / 2;
 // If most nodes are really down, the leadership returns. It then stays long enough to exclude them.
 constexpr Duration resignation_interval = 4 * node_exclusion_timeout;
-// A new leader repeats some work, so a shorter lack of CPU time is not worth one.
-constexpr Duration cpu_shortage_timeout = 30s;
+// A new leader repeats some work, so one window of CoreShareMeter with a lack of CPU time is not worth one.
+constexpr Duration cpu_shortage_timeout = 3s;
 constexpr Duration first_poll_timeout = 500ms;
 constexpr Duration max_status_delay = 2s;
 constexpr Duration commit_retry_delay = 100ms;

@@ -15,17 +15,23 @@ class CoreShareMeter {
     const TimePoint now = executor_.get_time();
     if (now - start_time_ >= min_window) {
       const CoreUsage usage = executor_.read_core_usage();
-      const Duration waiting_time = usage.waiting_time - start_usage_.waiting_time;
-      is_short_ = 2 * waiting_time > now - start_time_ &&
-                  waiting_time > 3 * (usage.running_time - start_usage_.running_time);
+      is_short_ = is_short_of_cpu(
+          {usage.running_time - start_usage_.running_time, usage.waiting_time - start_usage_.waiting_time},
+          now - start_time_);
       start_time_ = now;
       start_usage_ = usage;
     }
     return is_short_;
   }
 
+  [[nodiscard]] static bool is_short_of_cpu(CoreUsage usage, Duration window) {
+    // The running time includes the preemptions during a task, so that of a busy shard is the whole window.
+    const Duration cpu_time = std::min(usage.running_time, window - usage.waiting_time);
+    return 2 * usage.waiting_time > window && usage.waiting_time > 3 * cpu_time;
+  }
+
  private:
-  static constexpr Duration min_window = std::chrono::seconds(5);
+  static constexpr Duration min_window = std::chrono::seconds(2);
 
   const Executor& executor_;
   TimePoint start_time_;

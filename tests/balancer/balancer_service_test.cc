@@ -286,6 +286,16 @@ TEST_P(BalancerServiceTest, ALeaderThatIsShortOfCpuResignsOnlyIfMostNodesAreNot)
   EXPECT_FALSE(get_status(0).is_leader);
 }
 
+TEST_P(BalancerServiceTest, ALeaderThatIsShortOfCpuResignsWithinSeconds) {
+  for (int cycle = 0; cycle < 80; ++cycle) {
+    for (const bool is_preempted : {true, false}) {
+      cluster.get_process(0).set_preempted(is_preempted);
+      simulation.run_for(is_preempted ? 99ms : 1ms);
+    }
+  }
+  EXPECT_EQ(cluster.get_shard(0).runtime.sync_points.get_hit_count("balancer.resigned"), 1);
+}
+
 TEST_P(BalancerServiceTest, TheLastRunningNodeResignsOnceAndThenLeads) {
   for (std::size_t index = 1; index < 4; ++index) {
     cluster.crash_node(index);
