@@ -21,6 +21,20 @@ StagedFiles create_list(std::unique_ptr<StagedFile> file) {
   return files;
 }
 
+// A shard that is short of CPU time could otherwise remove only a few files in each of its turns.
+TEST(FileDeletion, PassesAllSmallFilesOfAReplicaToTheFileSystemAtOnce) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 90);
+  const std::size_t file_count = replica->get_file_count();
+  node.get_sync_points().hold("storage.before_delete_file");
+  const auto removal = node.run_in_background(node.get_storage().remove_replica(replica));
+  node.run_for(1s);
+  EXPECT_EQ(node.get_sync_points().get_held_count("storage.before_delete_file"), file_count);
+  node.get_sync_points().release_all();
+  EXPECT_EQ(get_value(node.wait_for(removal)).files.size(), file_count);
+}
+
 // A source replica with one file on shard 0, and a pin of that file.
 class FileTransfer : public testing::Test {
  protected:

@@ -254,7 +254,8 @@ Task<Result<FileStatus>> RealFileSystem::get_file_status(std::string path) {
 
 Task<Result<>> RealFileSystem::remove_file(std::string path) {
   const int flags = path.ends_with('/') ? AT_REMOVEDIR : 0;
-  const int status = co_await ring_.execute(io_uring_prep_unlinkat, AT_FDCWD, path.c_str(), flags);
+  const int status =
+      co_await removal_thread_.run([&] { return unlinkat(AT_FDCWD, path.c_str(), flags) == 0 ? 0 : -errno; });
   co_return check_status(status, "remove", path);
 }
 

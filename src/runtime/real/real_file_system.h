@@ -31,6 +31,8 @@ class RealFileSystem final : public FileSystem {
   IoRing& ring_;
   BlockingThread& truncation_thread_;
   BlockingThread blocking_thread_;
+  // Any number of queued removals is one request at the device, and needs one wake-up of this thread.
+  BlockingThread removal_thread_;
 };
 
 }  // namespace tabletdb::real

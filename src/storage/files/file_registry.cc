@@ -14,6 +14,9 @@ constexpr std::size_t recovery_concurrency = 32;
 // A sync of the commit log waits for the requests in the device's queue, which include the discards of
 // deleted files (journal/scale-out-speed.md).
 constexpr std::size_t deletion_concurrency = 4;
+// The file system removes this many small files one after another, without a step of the shard between them.
+// On a shard that is short of CPU time, each step takes far longer than a removal.
+constexpr std::size_t small_deletions_per_permit = 32;
 constexpr std::uint64_t min_gradual_deletion_bytes = mebibyte;
 
 Result<> ignore_not_found(Result<> result) {
@@ -49,7 +52,7 @@ FileRegistry::FileRegistry(Runtime& runtime, DiskBudget& budget, Manifest& manif
       manifest_(manifest),
       directory_(std::move(directory)),
       descriptors_(max_descriptor_count),
-      deletion_permits_(deletion_concurrency),
+      deletion_permits_(deletion_concurrency * small_deletions_per_permit),
       tasks_(runtime.executor),
       directory_syncs_(runtime.executor,
                        [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }),
@@ -335,11 +338,13 @@ Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
   if (entry.is_renamed) {
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_permits_.acquire());
+  const bool is_large = entry.info.size_bytes > min_gradual_deletion_bytes;
+  CO_ASSIGN_OR_RETURN(const auto permit,
+                      co_await deletion_permits_.acquire(is_large ? small_deletions_per_permit : 1));
   co_await runtime_.sync_points.reach("storage.before_delete_file", tasks_.get_stop_token());
   // A failed edit may list the file.
   CO_RETURN_IF_ERROR(co_await manifest_.discard_failed_edits());
-  const bool is_gradual = entry.info.size_bytes > min_gradual_deletion_bytes && !budget_.is_nearly_full();
+  const bool is_gradual = is_large && !budget_.is_nearly_full();
   auto removal = is_gradual ? runtime_.file_system.remove_file_gradually(get_path(entry))
                             : runtime_.file_system.remove_file(get_path(entry));
   co_return ignore_not_found(co_await removal);
