@@ -233,6 +233,20 @@ TEST_F(LateCapture, IsDiscardedInFavorOfThePinsOfANodeThatReturns) {
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
 
+TEST_F(LateCapture, IsDiscardedInFavorOfASpareCaptureWhoseNodeStopsAfterTheLoss) {
+  const std::size_t node_index = cluster.get_node_index(replicas[2].node);
+  delete_partition(7);
+  cluster.release_pins(cluster.get_shard(replicas[1]));
+  cluster.set_upload_rate(0);
+  ASSERT_TRUE(
+      cluster.get_simulation().run_until([&] { return cluster.count_hits("backup.captures_lost") > 0; }));
+  cluster.crash_node(node_index);
+  cluster.get_simulation().run_for(5min);
+  cluster.restart_node(node_index);
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
 class LateCaptureWithoutGrace : public LateCapture {
  protected:
   LateCaptureWithoutGrace() : LateCapture({.gc_grace = 0s, .target_tablet_bytes = gibibyte}) {}

@@ -107,6 +107,7 @@ class BackupDriver {
   bool has_listed_store_ = false;
   bool has_first_captures_ = false;
   bool has_lost_captures_ = false;
+  bool has_skipped_shard_ = false;  // replace_lost_captures() has gone on without the pins of some shard.
   std::size_t replaced_capture_count_ = 0;  // During the uploads.
   TimePoint stranded_plan_time_;
   // An exchange cancels the write of the list of captures and the listing, so the next one waits for them.
@@ -206,11 +207,10 @@ Task<Result<>> BackupDriver::upload_captures() {
     if (is_stored) {
       co_return co_await check_late_captures();
     }
-    if (!uploads_.has_unreachable_shard()) {
-      co_return co_await replace_lost_captures();
-    }
     BackupManifest first_manifest = collector_.get_manifest();
-    if (const Result<> result = co_await replace_lost_captures(); result || stop_.stop_requested()) {
+    has_skipped_shard_ = false;
+    if (const Result<> result = co_await replace_lost_captures();
+        result || !has_skipped_shard_ || stop_.stop_requested()) {
       co_return result;
     }
     // Only the pins of an unreachable node still have the data, so wait until it returns or is removed.
@@ -233,6 +233,7 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
   LossCounts totals;
   for (bool is_stored = false; !is_stored;) {
     context_.runtime.sync_points.mark("backup.captures_lost");
+    has_skipped_shard_ |= uploads_.has_unreachable_shard();
     CO_ASSIGN_OR_RETURN(const LossCounts counts, co_await collector_.remove_captures_if(is_lost));
     totals.replaced_count += counts.replaced_count;
     totals.missing_count += counts.missing_count;
