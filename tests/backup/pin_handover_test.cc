@@ -59,6 +59,24 @@ TEST_F(PinHandover, FreesTheSourceOfAMoveWhileTheStoreIsDown) {
   expect_complete_without_a_second_capture();
 }
 
+TEST_F(PinHandover, AShardWithSlowStepsRanksAndReportsItsPinsLessOften) {
+  server::Shard& shard = cluster.get_shard(0);
+  TaskGroup changes(shard.runtime.executor);
+  changes.spawn([&]() -> Task<> {
+    while (co_await sleep_for(10ms, changes.get_stop_token())) {
+      shard.storage->get_durable_pins().get_change_condition().notify_all();
+    }
+  });
+  cluster.get_simulation().set_step_duration(2ms);
+  const std::size_t ranking_count = shard.runtime.sync_points.get_hit_count("backup.pins_ranked");
+  const std::size_t report_count = shard.runtime.sync_points.get_hit_count("backup.progress_reported");
+  cluster.get_simulation().run_for(10s);
+  EXPECT_LT(shard.runtime.sync_points.get_hit_count("backup.pins_ranked") - ranking_count, 25);
+  EXPECT_LT(shard.runtime.sync_points.get_hit_count("backup.progress_reported") - report_count, 10);
+  cluster.get_simulation().set_step_duration({});
+  cluster.run([&](server::Shard&) { return changes.close(); });
+}
+
 // Each step in the class of the uploads then takes 10 s on the leader.
 class PinHandoverOnBusyLeader : public PinHandover {
  protected:

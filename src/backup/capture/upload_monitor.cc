@@ -12,6 +12,9 @@ constexpr std::size_t slow_shard_concurrency = 16;
 constexpr std::size_t max_slow_pin_count = 200'000;
 constexpr Duration min_poll_interval = 100ms;
 constexpr Duration poll_interval_for_each_shard = 200us;
+// A poll visits every pin, which a shard that answers slowly can afford less often.
+constexpr int slow_poll_pause_factor = 4;
+constexpr Duration max_slow_poll_pause = 1s;
 constexpr Duration poll_timeout = 5s;
 constexpr Duration unresponsive_poll_timeout = 500ms;
 constexpr Duration lost_shard_timeout = 10s;
@@ -51,7 +54,10 @@ Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Durati
     });
   };
   for (bool was_idle = false; !stop.stop_requested();) {
+    const TimePoint start_time = context_.get_time();
     co_await poll_shards();
+    const Duration slow_poll_pause =
+        std::min((context_.get_time() - start_time) * slow_poll_pause_factor, max_slow_poll_pause);
     const bool has_slow_nodes = update_forecast();
     report_progress(total_bytes);
     if (are_all_shards(&ShardUploads::has_stayed_idle)) {
@@ -67,7 +73,7 @@ Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Durati
       // A node that has just joined can have adopted pins. Without etcd, none can have joined.
       std::ignore = co_await context_.catalog.refresh_schema(stop);
     } else {
-      co_await sleep_for(get_poll_interval(shards_.size()), stop);
+      co_await sleep_for(std::max(get_poll_interval(shards_.size()), slow_poll_pause), stop);
     }
   }
   co_return check_stop(stop);

@@ -9,6 +9,8 @@ namespace {
 
 // Ranking visits every pin; this pause after it keeps its share of the core at a few percent.
 constexpr Duration ranking_pause_for_each_pin = 10us;
+// The same on a shard that is short of CPU time, as a multiple of the time until its next step.
+constexpr int ranking_pause_factor = 20;
 constexpr Duration max_ranking_interval = 1s;
 constexpr Duration job_check_interval = 5s;
 constexpr Duration retry_delay = 250ms;
@@ -109,9 +111,14 @@ Task<> Uploader::run_ranking() {
   const std::stop_token stop = tasks_.get_stop_token();
   while (!stop.stop_requested()) {
     is_ranking_stale_ = false;
+    const TimePoint start_time = context_.get_time();
     const std::vector<storage::DurablePin> pins = context_.storage.get_durable_pins().list_pins();
     rank_pins(pins);
-    co_await sleep_for(pins.size() * ranking_pause_for_each_pin, stop);
+    context_.runtime.sync_points.mark("backup.pins_ranked");
+    co_await yield();
+    const Duration slow_pause =
+        std::min((context_.get_time() - start_time) * ranking_pause_factor, max_ranking_interval);
+    co_await sleep_for(std::max<Duration>(pins.size() * ranking_pause_for_each_pin, slow_pause), stop);
     co_await ranking_requested_.wait_until(
         [this] { return is_ranking_stale_; }, stop,
         pins.empty() && queues_.empty() ? no_deadline : context_.get_time() + max_ranking_interval);
@@ -344,6 +351,7 @@ Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
 
 Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest request,
                                                     rpc::CallContext /*call*/) {
+  context_.runtime.sync_points.mark("backup.progress_reported");
   UploadProgress progress;
   const UploadQueue* queue = nullptr;
   if (const auto entry = jobs_.find(request.backup); entry != jobs_.end()) {
