@@ -47,6 +47,10 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
   rpc.register_handler<OverwriteScanRequest>(std::bind_front(scan_for_overwrites, context));
   rpc.register_handler<UploadProgressRequest>(std::bind_front(&Uploader::get_progress, &parts_->uploader));
   rpc.register_handler<ReleasePinsRequest>(std::bind_front(&Uploader::release_pins, &parts_->uploader));
+  rpc.register_handler<ListStrandedPinsRequest>(
+      std::bind_front(&Uploader::list_stranded_pins, &parts_->uploader), SchedulingClass::flush);
+  rpc.register_handler<ReleaseStrandedPinsRequest>(
+      std::bind_front(&Uploader::release_stranded_pins, &parts_->uploader), SchedulingClass::flush);
   rpc.register_handler<AssignGenerationsRequest>(
       std::bind_front(&Uploader::assign_generations, &parts_->uploader));
   rpc.register_handler<AdoptPinsRequest>(std::bind_front(&PinReceiver::adopt_pins, &parts_->pin_receiver));

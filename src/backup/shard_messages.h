@@ -119,6 +119,40 @@ struct ReleasePinsRequest {
   static constexpr std::array earlier_field_counts{3, 3, 3};
 };
 
+struct StrandedFile {
+  FileId id;
+  TableId table;
+  Token first_token = 0;
+  Token last_token = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+struct StrandedPins {
+  std::vector<StrandedFile> files;
+  std::uint64_t adoption_number = 0;
+};
+
+// See UploadProgress and capture/capture_mirror.h.
+struct ListStrandedPinsRequest {
+  static constexpr std::string_view verb = "backup.list_stranded_pins";
+  static constexpr FormatVersion first_format_version = 5;
+  using Response = StrandedPins;
+
+  BackupId backup;
+};
+
+// Fails with `conflict` if the shard has begun an adoption since it listed the files, because the node with
+// their mirror may have handed it back.
+struct ReleaseStrandedPinsRequest {
+  static constexpr std::string_view verb = "backup.release_stranded_pins";
+  static constexpr FormatVersion first_format_version = 5;
+  using Response = ReleasedPins;
+
+  BackupId backup;
+  std::uint64_t adoption_number = 0;
+  std::vector<FileId> files;
+};
+
 struct DeferredFiles {
   std::vector<FileId> files;  // The pinned ones that still have no generation.
 };

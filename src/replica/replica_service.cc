@@ -16,6 +16,8 @@ namespace tabletdb::replica {
 
 namespace {
 
+constexpr Duration pulled_file_rank_offset = 45s;
+
 constexpr std::size_t abort_concurrency = 16;
 
 std::vector<MoveKey> list_local_moves(const ReplicaContext& shard, bool includes_incoming) {
@@ -146,8 +148,8 @@ Task<Result<std::unique_ptr<storage::StagedFile>>> ReplicaService::pull_file(Sha
   CO_ASSIGN_OR_RETURN(auto staged,
                       co_await received_files.take_file(file, storage::SpacePriority::background));
   FileFetcher fetcher(components_->receiver, TransferKind::move);
-  // The source deletes the file as soon as it has arrived, so it goes before moves of the same age.
-  fetcher.set_source_fullness(1000);
+  // Its arrival frees at least its size on some disk, which a move does only when all its files have arrived.
+  fetcher.advance_rank(pulled_file_rank_offset);
   CO_RETURN_IF_ERROR(co_await fetcher.fetch_files(source, std::span(&staged, 1), stop));
   CO_RETURN_IF_ERROR(co_await staged->finish());
   co_return staged;

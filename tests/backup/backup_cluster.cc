@@ -346,6 +346,14 @@ void BackupCluster::write_to_slots(TableId table, const Partition& partition,
   });
 }
 
+void BackupCluster::write_to_majorities(const TableSchema& schema, const RowMap& rows) {
+  for (const auto& [key, value] : rows) {
+    const auto slot = static_cast<std::size_t>(key.first % 3);
+    write_to_slots(schema.id, test::make_row_write(schema, key.first, key.second, value, 1),
+                   {slot, (slot + 1) % 3});
+  }
+}
+
 WallTime BackupCluster::get_wall_time() {
   return list_serving_shards().front()->runtime.executor.get_wall_time();
 }

@@ -95,6 +95,8 @@ class BackupCluster : public test::SimulatedCluster {
   void compact_replica(const topology::TabletRecord& tablet, std::size_t slot);
   // Bypasses the coordinator, so that the replicas differ.
   void write_to_slots(TableId table, const Partition& partition, const std::vector<std::size_t>& slots);
+  // Writes each row to another majority of three replicas, so that no capture has the data of another.
+  void write_to_majorities(const TableSchema& schema, const RowMap& rows);
   [[nodiscard]] WallTime get_wall_time();
   [[nodiscard]] TimePoint get_time();
 };

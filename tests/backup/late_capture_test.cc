@@ -15,6 +15,9 @@ class LateCapture : public testing::Test {
     // An overwrite from before the backup is harmless.
     cluster.write_rows(schema, {{{0, 0}, "first version"}});
     cluster.write_rows(schema, rows);
+    const RowMap differing_rows = generate_rows(47, 3, 10, 1);
+    cluster.write_to_majorities(schema, differing_rows);
+    rows.insert_range(differing_rows);
     cluster.get_simulation().run_for(1s);  // The writes reach the third replica.
     cluster.flush_all_replicas();
     cluster.set_upload_rate(stalled_rate);

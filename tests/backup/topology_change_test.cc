@@ -192,6 +192,9 @@ TEST_F(BackupTopology, CapturesOnlyVotersAndWaitsIfTheyAreNoMajority) {
 }
 
 TEST_F(BackupTopology, DoesNotCombineCapturesFromBeforeAndAfterAMerge) {
+  const RowMap differing_rows = generate_rows(5000, 100, 10);
+  cluster.write_to_majorities(schema, differing_rows);
+  rows.insert_range(differing_rows);
   const BackupId backup = start_stalled_backup();
   cluster.hold_everywhere("replica.merge.before_merge");
   const topology::TabletRecord lower = cluster.list_tablets(schema.id).at(0);

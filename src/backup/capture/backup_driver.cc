@@ -110,8 +110,6 @@ class BackupDriver {
   bool has_skipped_shard_ = false;  // replace_lost_captures() has gone on without the pins of some shard.
   std::size_t replaced_capture_count_ = 0;  // During the uploads.
   TimePoint stranded_plan_time_;
-  // An exchange cancels the write of the list of captures and the listing, so the next one waits for them.
-  TimePoint exchange_time_;
   BackupSummary summary_;  // Of the last captures.
   ReusableObjects objects_;
   std::optional<CatalogWriter> catalog_;
@@ -234,7 +232,7 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
   for (bool is_stored = false; !is_stored;) {
     context_.runtime.sync_points.mark("backup.captures_lost");
     has_skipped_shard_ |= uploads_.has_unreachable_shard();
-    CO_ASSIGN_OR_RETURN(const LossCounts counts, co_await collector_.remove_captures_if(is_lost));
+    CO_ASSIGN_OR_RETURN(const LossCounts counts, co_await collector_.remove_captures_if(is_lost, files_));
     totals.replaced_count += counts.replaced_count;
     totals.missing_count += counts.missing_count;
     catalog_->invalidate_captures();
@@ -327,7 +325,6 @@ Task<Result<bool>> BackupDriver::wait_for_stored_files() {
     CO_RETURN_IF_ERROR(co_await collector_.exchange_captures(std::move(exchanges), urgent_files_));
     catalog_->invalidate_captures();
     CO_RETURN_IF_ERROR(co_await index_captured_files());
-    exchange_time_ = context_.get_time() + slow_pending_manifest_timeout;
     CO_ASSIGN_OR_RETURN(exchanges, co_await wait_for_reachable_shards(/*waits_for_capture_list=*/false));
   }
   co_return co_await job_.retry([this] { return check_stored_files(); });
@@ -342,11 +339,10 @@ Task<std::vector<CaptureExchange>> BackupDriver::plan_exchanges(bool has_found_s
   }
   if (has_found_slow_nodes) {
     exchanges = co_await planner_.relieve_slow_nodes();
-  } else if (uploads_.has_stranded_files() && start_time >= stranded_plan_time_) {
-    exchanges = co_await planner_.free_stranded_files();
-    if (start_time < exchange_time_) {
-      exchanges = {};
-    }
+  } else if (planner_.should_replace_released_captures()) {
+    exchanges = co_await planner_.replace_released_captures();
+  } else if (planner_.has_unmirrored_files() && start_time >= stranded_plan_time_) {
+    std::ignore = co_await planner_.prioritize_stranded_ranges();
     const TimePoint now = context_.get_time();
     stranded_plan_time_ =
         now + std::max(min_stranded_plan_interval, (now - start_time) * stranded_plan_pause_factor);
@@ -390,6 +386,9 @@ Task<Result<std::vector<CaptureExchange>>> BackupDriver::wait_for_reachable_shar
       co_await uploads_.wait_for_uploads(summary_.total_bytes, Duration(), find_exchanges);
   co_await store_tasks.close();
   CO_RETURN_IF_ERROR(result);
+  if (replacements.empty() && exchanges.empty() && can_exchange_captures()) {
+    co_return co_await planner_.replace_released_captures();
+  }
   if (replacements.empty()) {
     co_return exchanges;
   }
@@ -446,7 +445,6 @@ Task<std::vector<CaptureExchange>> BackupDriver::watch_stored_files(std::stop_to
     }
     // After a failure no more pins are released early, and check_stored_files() reports it.
     std::ignore = co_await review_pins();
-    exchange_time_ = TimePoint();
     const TimePoint end_time = context_.get_time();
     while (context_.get_time() < end_time + compute_listing_pause(end_time - start_time) &&
            !stop.stop_requested()) {
@@ -457,7 +455,7 @@ Task<std::vector<CaptureExchange>> BackupDriver::watch_stored_files(std::stop_to
 }
 
 Duration BackupDriver::compute_listing_pause(Duration listing_duration) const {
-  const bool is_urgent = uploads_.has_stranded_files() ||
+  const bool is_urgent = planner_.has_unmirrored_files() ||
                          context_.get_time() < uploads_.get_fault_time() + fault_listing_duration;
   const bool has_urgent_files = is_urgent || urgent_files_.get_file_count() > 0;
   return std::max(is_urgent ? min_urgent_listing_interval : min_listing_interval,
@@ -468,7 +466,7 @@ Task<Result<>> BackupDriver::review_pins() {
   const auto add_needed_spare = [this](const SpareGroup& group) -> Task<Result<>> {
     for (const Capture* capture : group.captures) {
       CO_ASSIGN_OR_RETURN(const std::optional<FileId> file, co_await find_missing_file(*capture));
-      if (file && !planner_.is_redundant(group)) {
+      if (file) {
         CO_ASSIGN_OR_RETURN(const auto files, co_await group.spare.files.read_files());
         std::ranges::for_each(files, std::bind_front(&FileIndex::add_file, &spare_files_));
         break;

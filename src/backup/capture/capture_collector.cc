@@ -4,6 +4,7 @@
 
 #include <fmt/ranges.h>
 
+#include "backup/capture/derived_capture.h"
 #include "backup/capture/late_capture_check.h"
 #include "backup/objects/manifest_roles.h"
 #include "backup/shard_messages.h"
@@ -91,6 +92,12 @@ SlotCounts count_slots_by_range(const CaptureSet& captures, TabletRange range) {
   return slot_counts;
 }
 
+bool has_slot_counts(const CaptureSet& captures, const SlotCounts& slot_counts) {
+  return std::ranges::all_of(slot_counts, [&](const auto& entry) {
+    return captures.count_covering_slots(entry.first) >= entry.second;
+  });
+}
+
 }  // namespace
 
 CaptureCollector::CaptureCollector(BackupContext& context, RunningJob& job, Spool& spool)
@@ -109,6 +116,7 @@ Task<> CaptureCollector::load_manifest(BackupManifest manifest) {
   manifest_ = std::move(manifest);
   manifest_.tables.resize(table_ids_.size());
   earlier_captures_.assign(table_ids_.size(), {});
+  lost_captures_.assign(table_ids_.size(), {});
   unchecked_late_captures_.clear();
   replicas_without_history_.clear();
   capture_sets_.clear();
@@ -353,7 +361,8 @@ Task<> CaptureCollector::remove_incompatible_captures() {
   }
 }
 
-Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate is_lost) {
+Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate is_lost,
+                                                              const FileIndex& files) {
   LossCounts counts;
   for (std::size_t index = 0; index < table_ids_.size(); ++index) {
     TableBackup& table = manifest_.tables[index];
@@ -371,10 +380,15 @@ Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate i
     for (const Capture* lost : losses | std::views::keys) {
       add_failure({lost->node, lost->shard});
       capture_sets_[index].remove_capture(*lost);
+      lost_captures_[index].add_capture(*lost);
       co_await maybe_yield();
     }
     for (const auto& [lost, slot_counts] : losses) {
-      if (try_replace_by_spare(index, *lost, slot_counts)) {
+      replace_by_spare(index, *lost, slot_counts);
+      if (!has_slot_counts(capture_sets_[index], slot_counts)) {
+        CO_RETURN_IF_ERROR(co_await add_derived_capture(index, lost->range, files));
+      }
+      if (has_slot_counts(capture_sets_[index], slot_counts)) {
         ++counts.replaced_count;
       } else {
         ++counts.missing_count;
@@ -389,21 +403,51 @@ Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate i
 }
 
 // `slot_counts` are those from before the loss.
-bool CaptureCollector::try_replace_by_spare(std::size_t table_index, const Capture& lost,
-                                            const SlotCounts& slot_counts) {
+void CaptureCollector::replace_by_spare(std::size_t table_index, const Capture& lost,
+                                        const SlotCounts& slot_counts) {
   CaptureSet& captures = capture_sets_[table_index];
-  const auto is_replaced = [&] {
-    return std::ranges::all_of(slot_counts, [&](const auto& entry) {
-      return captures.count_covering_slots(entry.first) >= entry.second;
-    });
-  };
   for (const Capture* found : spare_captures_[table_index].find_overlapping(lost.range)) {
-    if (const Capture spare = *found; spare.basis == lost.basis && !is_replaced()) {
+    if (const Capture spare = *found; spare.basis == lost.basis && !has_slot_counts(captures, slot_counts)) {
       spare_captures_[table_index].remove_capture(spare);
       captures.add_capture(spare);
     }
   }
-  return is_replaced();
+}
+
+// The base can be a spare capture whose files have yet to be uploaded.
+Task<Result<>> CaptureCollector::add_derived_capture(std::size_t table_index, TabletRange range,
+                                                     const FileIndex& files) {
+  CaptureSet& captures = capture_sets_[table_index];
+  const std::vector<const Capture*> losses = lost_captures_[table_index].find_overlapping(range);
+  const std::vector<const Capture*> bases = captures.find_overlapping(range);
+  for (const auto [lost, base] : std::views::cartesian_product(losses, bases)) {
+    if (!can_derive_capture(*lost, *base) || captures.is_covered(lost->range, lost->slot)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const LoadedCapture loaded_lost, co_await load_capture(*lost));
+    CO_ASSIGN_OR_RETURN(const LoadedCapture loaded_base, co_await load_capture(*base));
+    if (std::ranges::all_of(list_distinct_files(loaded_lost, loaded_base),
+                            std::bind_front(&FileIndex::is_stored, &files), &storage::FileInfo::id)) {
+      context_.runtime.sync_points.mark("backup.capture_derived");
+      Capture derived = derive_capture(loaded_lost, loaded_base);
+      derived.files = derived.files.copy_to_spool(spool_);
+      captures.add_capture(std::move(derived));
+      co_return co_await spool_.spill();
+    }
+  }
+  co_return {};
+}
+
+std::optional<SpareGroup> CaptureCollector::find_spare_group(TableId table, Token token) const {
+  const std::size_t index = std::ranges::find(table_ids_, table) - table_ids_.begin();
+  if (index >= spare_captures_.size()) {
+    return std::nullopt;
+  }
+  const Capture* spare = spare_captures_[index].find_capture(token);
+  if (spare == nullptr) {
+    return std::nullopt;
+  }
+  return SpareGroup{index, *spare, capture_sets_[index].find_overlapping(spare->range)};
 }
 
 Task<Result<>> CaptureCollector::visit_spare_groups(

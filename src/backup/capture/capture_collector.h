@@ -13,7 +13,7 @@
 namespace tabletdb::backup {
 
 struct LossCounts {
-  std::size_t replaced_count = 0;  // By spare captures.
+  std::size_t replaced_count = 0;  // By spare or derived captures.
   std::size_t missing_count = 0;
 };
 
@@ -46,9 +46,12 @@ class CaptureCollector {
   // longer be captured as it was at the snapshot time, and with `corruption` if the only replica of a tablet
   // is corrupt. It waits for one that is only unreadable.
   Task<Result<>> capture_missing_ranges();
-  // Replaces them by spare captures where it can. The next captures avoid their shards.
-  Task<Result<LossCounts>> remove_captures_if(CapturePredicate is_lost);
+  // Replaces them by spare captures where it can, or else by derived ones, for which `files` tells what the
+  // store has. The next captures avoid their shards.
+  Task<Result<LossCounts>> remove_captures_if(CapturePredicate is_lost, const FileIndex& files);
 
+  // The result is valid until the captures change.
+  [[nodiscard]] std::optional<SpareGroup> find_spare_group(TableId table, Token token) const;
   // REQUIRES: the captures do not change until the task ends.
   Task<Result<>> visit_spare_groups(std::function<Task<Result<>>(const SpareGroup&)> visit) const;
   // Each capture becomes the spare one. Adds the files of all other captures of those ranges to `files`.
@@ -115,8 +118,9 @@ class CaptureCollector {
   [[nodiscard]] bool is_after_snapshot_time() const;
   [[nodiscard]] bool has_only_expired_data(std::size_t table_index, TabletRange range) const;
   Task<Result<>> add_capture(std::size_t table_index, Capture capture);
-  [[nodiscard]] bool try_replace_by_spare(std::size_t table_index, const Capture& lost,
-                                          const SlotCounts& slot_counts);
+  void replace_by_spare(std::size_t table_index, const Capture& lost, const SlotCounts& slot_counts);
+  // Adds a capture of `range` that is derived from a lost one, if the store has the distinct files of that.
+  Task<Result<>> add_derived_capture(std::size_t table_index, TabletRange range, const FileIndex& files);
   Task<Result<>> complete_manifest(const topology::Topology& topology);
   // Fails if an earlier copy of another table does not fit the current types of the keyspace.
   [[nodiscard]] Result<> copy_schema(const topology::Topology& topology, std::size_t table_index);
@@ -131,8 +135,9 @@ class CaptureCollector {
   std::shared_ptr<const topology::Topology> initial_topology_;  // Only during the first captures.
   bool is_spare_missing_ = false;
   TimePoint spare_deadline_ = TimePoint::min();
-  std::optional<StragglerTimer> stragglers_;                              // Only during the first captures.
-  std::vector<CaptureSet> earlier_captures_;                              // From before the first removal.
+  std::optional<StragglerTimer> stragglers_;  // Only during the first captures.
+  std::vector<CaptureSet> earlier_captures_;  // From before the first removal.
+  std::vector<CaptureSet> lost_captures_;
   std::vector<std::pair<std::size_t, Capture>> unchecked_late_captures_;  // With the index of the table.
   std::set<storage::RangeKey> replicas_without_history_;  // See CaptureResponse::is_history_missing.
   const std::vector<TableId> table_ids_;

@@ -4,8 +4,9 @@ namespace tabletdb::backup {
 
 namespace {
 
-// A mirror copies a whole capture, which is not worth it for a smaller part of that size.
-constexpr std::uint64_t min_stranded_divisor = 2;
+constexpr Duration mirror_failure_duration = 5s;
+constexpr Duration release_settling_duration = 10s;
+constexpr Duration max_replacement_interval = 10min;
 
 // The destructor would stall the shard.
 Task<> clear_in_steps(std::map<FileId, NodeId>& nodes_by_file) {
@@ -29,40 +30,45 @@ Task<Result<ExchangePlanner::Exchanges>> ExchangePlanner::relieve_slow_nodes() {
   co_return exchanges;
 }
 
-Task<Result<ExchangePlanner::Exchanges>> ExchangePlanner::free_stranded_files() {
+bool ExchangePlanner::has_unmirrored_files() const {
+  return uploads_.has_stranded_files() &&
+         context_.get_time() < mirror_.get_failure_time() + mirror_failure_duration;
+}
+
+bool ExchangePlanner::should_replace_released_captures() const {
+  return mirror_.get_release_time() >= replacement_time_ &&
+         context_.get_time() >= std::min(mirror_.get_release_time() + release_settling_duration,
+                                         replacement_time_ + max_replacement_interval);
+}
+
+Task<Result<ExchangePlanner::Exchanges>> ExchangePlanner::replace_released_captures() {
+  if (mirror_.get_release_time() < std::exchange(replacement_time_, context_.get_time())) {
+    co_return Exchanges();
+  }
+  const auto should_exchange = [this](const SpareGroup& group, const Capture& capture) -> Task<Result<bool>> {
+    co_return mirror_.is_released(group.table_index, capture) && !is_spare_lost(group);
+  };
+  co_return co_await plan_exchanges(should_exchange);
+}
+
+Task<Result<>> ExchangePlanner::prioritize_stranded_ranges() {
   std::map<FileId, NodeId> stranded_pins = co_await uploads_.list_stranded_pins();
-  const auto free_group = [&](const SpareGroup& group) -> Task<Result<>> {
-    std::vector<const Capture*> members = group.captures;
-    members.push_back(&group.spare);
-    const bool can_mirror =
-        !is_spare_lost(group) && std::ranges::none_of(group.captures, [this](const Capture* capture) {
-          return uploads_.has_failed(capture->node);
-        });
-    for (const Capture* capture : members) {
-      CO_ASSIGN_OR_RETURN(const Holding holding, co_await find_holding(*capture, stranded_pins));
-      if (can_mirror &&
-          holding.byte_count > capture->files.get_summary().total_bytes / min_stranded_divisor) {
-        mirror_.start_mirror(collector_.get_manifest().tables[group.table_index].schema.id, group, *capture);
-      }
-      if (holding.byte_count > 0 && capture == &group.spare && !is_redundant(group)) {
-        CO_RETURN_IF_ERROR(co_await add_urgent_files(group));
-      }
+  const auto prioritize_group = [&](const SpareGroup& group) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const Holding holding, co_await find_holding(group.spare, stranded_pins));
+    if (holding.byte_count > 0 && !is_spare_released(group)) {
+      CO_RETURN_IF_ERROR(co_await add_urgent_files(group));
     }
     co_return {};
   };
-  const auto should_exchange = [this](const SpareGroup& group, const Capture& capture) -> Task<Result<bool>> {
-    co_return mirror_.is_redundant(group.table_index, capture);
-  };
-  CO_RETURN_IF_ERROR(co_await collector_.visit_spare_groups(free_group));
-  auto exchanges = co_await plan_exchanges(should_exchange);
+  const Result<> result = co_await collector_.visit_spare_groups(prioritize_group);
   co_await clear_in_steps(stranded_pins);
-  co_return exchanges;
+  co_return result;
 }
 
 Task<Result<ExchangePlanner::Exchanges>> ExchangePlanner::replace_lost_captures() {
   // One more fault would fail the backup of these ranges.
   const auto protect_range = [this](const SpareGroup& group) -> Task<Result<>> {
-    if (uploads_.has_failed(group.spare.node) && !is_redundant(group)) {
+    if (uploads_.has_failed(group.spare.node) && !is_spare_released(group)) {
       CO_RETURN_IF_ERROR(co_await add_urgent_files(group));
     }
     co_return {};
@@ -72,7 +78,7 @@ Task<Result<ExchangePlanner::Exchanges>> ExchangePlanner::replace_lost_captures(
     const auto is_lost = [this](const storage::FileInfo& file) {
       return !files_.is_stored(file.id) && !files_.is_pinned(file.id);
     };
-    co_return !is_redundant(group) &&
+    co_return !is_spare_released(group) && !mirror_.is_released(group.table_index, capture) &&
         !lost_slots_.contains({group.table_index, group.spare.range, group.spare.slot}) &&
         std::ranges::any_of(files, is_lost);
   };
@@ -134,7 +140,7 @@ Task<Result<ExchangePlanner::Holding>> ExchangePlanner::find_holding(
 }
 
 bool ExchangePlanner::is_spare_lost(const SpareGroup& group) const {
-  return uploads_.has_failed(group.spare.node) || is_redundant(group) ||
+  return uploads_.has_failed(group.spare.node) || is_spare_released(group) ||
          lost_slots_.contains({group.table_index, group.spare.range, group.spare.slot});
 }
 

@@ -14,24 +14,31 @@ class ExchangePlanner {
 
   ExchangePlanner(BackupContext& context, RunningJob& job, const CaptureCollector& collector,
                   UploadMonitor& uploads, const FileIndex& files, FileIndex& urgent_files)
-      : collector_(collector),
+      : context_(context),
+        collector_(collector),
         uploads_(uploads),
         files_(files),
         urgent_files_(urgent_files),
-        mirror_(context, job, files) {}
+        mirror_(context, job, collector, files),
+        replacement_time_(context.get_time()) {
+    uploads.set_stranded_shard_handler(std::bind_front(&CaptureMirror::watch_shard, &mirror_));
+  }
   Task<> close() { return mirror_.close(); }
 
-  // True if the spare capture can be released.
-  [[nodiscard]] bool is_redundant(const SpareGroup& group) const {
-    return mirror_.is_redundant(group.table_index, group.spare);
-  }
+  // True if a shard keeps stranded files (see UploadProgress) that no mirror could replace.
+  [[nodiscard]] bool has_unmirrored_files() const;
+  // True if mirrors have replaced captures since replace_released_captures(), and seem to have ended. An
+  // exchange is much work for the leader and for every shard, so it should not compete with a scale-out.
+  [[nodiscard]] bool should_replace_released_captures() const;
 
-  // REQUIRES for all three: the captures do not change until the task ends.
+  // REQUIRES for all four: the captures do not change until the task ends.
 
   // For the nodes that the forecast has found slow.
   Task<Result<Exchanges>> relieve_slow_nodes();
-  // For the nodes that keep stranded files (see UploadProgress). Starts the mirrors for a later call.
-  Task<Result<Exchanges>> free_stranded_files();
+  // For the captures that mirrors have replaced.
+  Task<Result<Exchanges>> replace_released_captures();
+  // Makes the files urgent for which stranded spare ones wait.
+  Task<Result<>> prioritize_stranded_ranges();
   // For the captures with a file that is neither pinned nor stored. REQUIRES: the last listing of the store
   // began while UploadMonitor::has_listed_all_pins().
   Task<Result<Exchanges>> replace_lost_captures();
@@ -50,13 +57,18 @@ class ExchangePlanner {
   // The files of `capture` that `nodes_by_file` has.
   static Task<Result<Holding>> find_holding(const Capture& capture,
                                             const std::map<FileId, NodeId>& nodes_by_file);
+  [[nodiscard]] bool is_spare_released(const SpareGroup& group) const {
+    return mirror_.is_released(group.table_index, group.spare);
+  }
   [[nodiscard]] bool is_spare_lost(const SpareGroup& group) const;
 
+  BackupContext& context_;
   const CaptureCollector& collector_;
   UploadMonitor& uploads_;
   const FileIndex& files_;
   FileIndex& urgent_files_;
   CaptureMirror mirror_;
+  TimePoint replacement_time_;  // Of the last replace_released_captures(), or of the construction.
   std::set<std::tuple<std::size_t, TabletRange, std::uint8_t>> lost_slots_;  // With the index of the table.
 };
 

@@ -248,6 +248,9 @@ Task<Result<>> UploadMonitor::poll_shard(ShardKey shard, ShardUploads& uploads) 
   }
   uploads.is_reachable = progress.has_value();
   uploads.has_stranded_files = progress && progress->has_stranded_files;
+  if (uploads.has_stranded_files) {
+    watch_stranded_shard_(shard);
+  }
   if (!progress) {
     uploads.wait_cause = fmt::format("node {} does not answer: {}", node_name, progress.error());
     uploads.is_idle = false;

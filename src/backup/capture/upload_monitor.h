@@ -36,6 +36,10 @@ class UploadMonitor {
   // The error that keeps the objects from being loaded, for which the uploads of live files can wait, or
   // empty.
   void set_deferral_cause(std::string cause) { deferral_cause_ = std::move(cause); }
+  // `watch` is called whenever a shard reports stranded files.
+  void set_stranded_shard_handler(std::function<void(ShardKey)> watch) {
+    watch_stranded_shard_ = std::move(watch);
+  }
   // Repeats only this part of a poll, which needs no index, while `is_capturing()`.
   Task<> assign_generations_while(std::function<bool()> is_capturing, std::stop_token stop);
   Task<> poll_shards();
@@ -109,6 +113,7 @@ class UploadMonitor {
   std::uint64_t captured_bytes_ = 0;  // Counts a file once for each capture that has it.
   std::string read_error_;
   std::string deferral_cause_;
+  std::function<void(ShardKey)> watch_stranded_shard_ = [](ShardKey) {};
 };
 
 }  // namespace tabletdb::backup

@@ -91,6 +91,16 @@ std::vector<const Capture*> CaptureSet::find_overlapping(TabletRange range) cons
   return captures;
 }
 
+const Capture* CaptureSet::find_capture(Token token) const {
+  for (std::uint8_t slot = 0; slot < static_cast<std::uint8_t>(topology::max_replication_factor); ++slot) {
+    if (const auto entry = captures_.lower_bound({slot, token});
+        entry != captures_.end() && entry->second.range.contains(token)) {
+      return &entry->second;
+    }
+  }
+  return nullptr;
+}
+
 std::vector<const Capture*> CaptureSet::find_overlapping(TabletRange range, std::uint8_t slot) const {
   std::vector<const Capture*> captures;
   for (auto entry = captures_.lower_bound({slot, range.get_first_token()});

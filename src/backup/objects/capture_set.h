@@ -25,6 +25,8 @@ class CaptureSet {
   [[nodiscard]] std::size_t count_covering_slots(TabletRange range) const;
   // The pointers are valid until the next change.
   [[nodiscard]] std::vector<const Capture*> find_overlapping(TabletRange range) const;
+  // That of the lowest slot, or null.
+  [[nodiscard]] const Capture* find_capture(Token token) const;
   [[nodiscard]] auto list_captures() const { return captures_ | std::views::values; }
   // These two yield. REQUIRES: the set does not change otherwise until the task ends.
   Task<std::vector<Capture>> copy_captures() const;

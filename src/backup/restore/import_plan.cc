@@ -79,37 +79,6 @@ std::set<FileId> list_files_with_equal_digests(const CapturedSlot& slot, const C
   return ids;
 }
 
-// The files of `slot` that can change what `other` has. REQUIRES: other.is_complete.
-std::vector<FileInfo> list_unmatched_files(const CapturedTablet& tablet, const CapturedSlot& slot,
-                                           const CapturedSlot& other) {
-  const std::set<FileId> other_ids = storage::collect_ids(other.files);
-  const std::set<FileId> equal_ids = list_files_with_equal_digests(slot, other);
-  const PurgeBound bound{tablet.purge_horizon + 1s, tablet.purged_write_time};
-  std::vector<FileInfo> unmatched;
-  std::vector<FileInfo> purgeable;
-  Timestamp min_timestamp = std::numeric_limits<Timestamp>::max();
-  for (const FileInfo& file : slot.files) {
-    if (other_ids.contains(file.id)) {
-      continue;
-    }
-    if (file.epoch >= tablet.repaired_version && !equal_ids.contains(file.id)) {
-      unmatched.push_back(file);
-      min_timestamp = std::min(min_timestamp, file.min_timestamp);
-    } else if (file.has_purgeable_data(bound)) {
-      purgeable.push_back(file);
-    }
-  }
-  // `other` may have purged a tombstone together with a row that it hides in an unmatched file.
-  std::ranges::sort(purgeable, std::greater(), &FileInfo::max_timestamp);
-  for (const FileInfo& file : purgeable) {
-    if (file.max_timestamp >= min_timestamp) {
-      unmatched.push_back(file);
-      min_timestamp = std::min(min_timestamp, file.min_timestamp);
-    }
-  }
-  return unmatched;
-}
-
 // `extra_files` have mostly rows that `base_files` have too, with the same timestamps.
 ImportPlan plan_import(TabletRange range, const std::vector<FileInfo>& base_files,
                        const std::vector<FileInfo>& extra_files, std::size_t slot_count) {
@@ -159,6 +128,36 @@ ImportPlan plan_union_import(const CapturedTablet& tablet) {
 }
 
 }  // namespace
+
+std::vector<FileInfo> list_unmatched_files(const CapturedTablet& tablet, const CapturedSlot& slot,
+                                           const CapturedSlot& other) {
+  const std::set<FileId> other_ids = storage::collect_ids(other.files);
+  const std::set<FileId> equal_ids = list_files_with_equal_digests(slot, other);
+  const PurgeBound bound{tablet.purge_horizon + 1s, tablet.purged_write_time};
+  std::vector<FileInfo> unmatched;
+  std::vector<FileInfo> purgeable;
+  Timestamp min_timestamp = std::numeric_limits<Timestamp>::max();
+  for (const FileInfo& file : slot.files) {
+    if (other_ids.contains(file.id)) {
+      continue;
+    }
+    if (file.epoch >= tablet.repaired_version && !equal_ids.contains(file.id)) {
+      unmatched.push_back(file);
+      min_timestamp = std::min(min_timestamp, file.min_timestamp);
+    } else if (file.has_purgeable_data(bound)) {
+      purgeable.push_back(file);
+    }
+  }
+  // `other` may have purged a tombstone together with a row that it hides in an unmatched file.
+  std::ranges::sort(purgeable, std::greater(), &FileInfo::max_timestamp);
+  for (const FileInfo& file : purgeable) {
+    if (file.max_timestamp >= min_timestamp) {
+      unmatched.push_back(file);
+      min_timestamp = std::min(min_timestamp, file.min_timestamp);
+    }
+  }
+  return unmatched;
+}
 
 std::vector<ImportPlan> plan_replica_imports(const CapturedTablet& tablet, std::size_t replica_count,
                                              bool may_replicas_differ) {

@@ -36,6 +36,11 @@ struct ImportPlan {
   std::vector<FileId> unmerged_files;
 };
 
+// The files of `slot` that can change what `other` has. REQUIRES: other.is_complete.
+[[nodiscard]] std::vector<storage::FileInfo> list_unmatched_files(const CapturedTablet& tablet,
+                                                                  const CapturedSlot& slot,
+                                                                  const CapturedSlot& other);
+
 // Returns a plan for each replica. The result depends only on the arguments, so a new leader can continue.
 // Unless `may_replicas_differ`, all plans are the same.
 [[nodiscard]] std::vector<ImportPlan> plan_replica_imports(const CapturedTablet& tablet,

@@ -56,6 +56,7 @@ Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc:
   std::erase_if(files, [this](const storage::FilePin& file) { return !try_lock_file(file.get_info().id); });
   // If this is stale, the driver corrects it when it sees the new adoption number.
   context_.spare_files[request.backup].insert_range(request.spare_files);
+  ++adoption_number_;  // No ReleaseStrandedPinsRequest may follow the new pins in the manifest.
   const Result<> result =
       co_await context_.storage.get_durable_pins().add_pins(request.backup, request.table, files);
   ++adoption_number_;

@@ -46,7 +46,9 @@ void PinSender::offer_pins(const std::vector<HeldPin>& pins) {
   for (const auto& [pin, location] : pins) {
     const PinKey key(pin.owner, pin.file.id);
     times.insert(offer_times_.extract(key));
-    times.try_emplace(key, TimePoint::min(), context_.get_time() + copy_delay);
+    times.try_emplace(
+        key, TimePoint::min(), context_.get_time() + copy_delay,
+        StrandedFile{pin.file.id, pin.table, pin.file.first_token, pin.file.last_token, pin.file.size_bytes});
   }
   offer_times_ = std::move(times);
   offer_to_replicas(pins);
@@ -55,8 +57,34 @@ void PinSender::offer_pins(const std::vector<HeldPin>& pins) {
 
 bool PinSender::is_stranded(const storage::DurablePin& pin) const {
   const auto times = offer_times_.find({pin.owner, pin.file.id});
-  return times != offer_times_.end() && times->second.stranded_time <= context_.get_time() &&
+  return times != offer_times_.end() && is_stranded(times->second);
+}
+
+bool PinSender::is_stranded(const OfferTimes& times) const {
+  return times.stranded_time <= context_.get_time() &&
          get_used_fraction(context_.storage.get_budget()) >= min_copy_used_fraction;
+}
+
+std::vector<StrandedFile> PinSender::list_stranded_files(BackupId backup) const {
+  std::vector<StrandedFile> files;
+  for (const auto& [key, times] : offer_times_) {
+    if (key.first == backup && is_stranded(times)) {
+      files.push_back(times.file);
+    }
+  }
+  return files;
+}
+
+Task<Result<>> PinSender::release_pins(BackupId backup, std::vector<FileId> files) {
+  for (const FileId file : files) {
+    if (const auto times = offer_times_.find({backup, file}); times != offer_times_.end()) {
+      times->second.stranded_time = no_deadline;
+    }
+  }
+  storage::DurablePins& durable_pins = context_.storage.get_durable_pins();
+  CO_RETURN_IF_ERROR(co_await durable_pins.release_pins(backup, std::move(files)));
+  durable_pins.get_change_condition().notify_all();
+  co_return {};
 }
 
 void PinSender::offer_to_replicas(const std::vector<HeldPin>& pins) {
@@ -196,8 +224,7 @@ Task<Result<>> PinSender::hand_over_pins(AdoptPinsRequest& request, ShardKey rec
     co_return {};
   }
   co_await context_.runtime.sync_points.reach("backup.handover.confirmed", options.stop);
-  storage::DurablePins& durable_pins = context_.storage.get_durable_pins();
-  CO_RETURN_IF_ERROR(co_await durable_pins.release_pins(request.backup, adopted.files));
+  CO_RETURN_IF_ERROR(co_await release_pins(request.backup, adopted.files));
   const std::set<FileId> released_files(std::from_range, adopted.files);
   for (const storage::FileInfo& file : request.files) {
     if (released_files.contains(file.id)) {
@@ -207,7 +234,6 @@ Task<Result<>> PinSender::hand_over_pins(AdoptPinsRequest& request, ShardKey rec
   }
   std::erase_if(request.files,
                 [&](const storage::FileInfo& file) { return released_files.contains(file.id); });
-  durable_pins.get_change_condition().notify_all();
   co_await context_.runtime.sync_points.reach("backup.handover.released", options.stop);
   co_return {};
 }

@@ -29,6 +29,9 @@ class PinSender {
   // True if the pin's replica has left the shard, and its successor has had the time to adopt the pin,
   // and the space matters.
   [[nodiscard]] bool is_stranded(const storage::DurablePin& pin) const;
+  [[nodiscard]] std::vector<StrandedFile> list_stranded_files(BackupId backup) const;
+  // For the pins that another shard has taken over or mirrored.
+  Task<Result<>> release_pins(BackupId backup, std::vector<FileId> files);
   Task<> close() { return tasks_.close(); }
 
  private:
@@ -36,9 +39,11 @@ class PinSender {
   struct OfferTimes {
     TimePoint next_offer_time;  // To the replicas of its tablet.
     TimePoint copy_time;
+    StrandedFile file;
     TimePoint stranded_time = no_deadline;
   };
 
+  [[nodiscard]] bool is_stranded(const OfferTimes& times) const;
   void offer_to_replicas(const std::vector<HeldPin>& pins);
   void offer_copies(const std::vector<HeldPin>& pins);
   [[nodiscard]] std::vector<ShardKey> select_copy_receivers(FileId file) const;

@@ -287,6 +287,22 @@ Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rp
   co_return ReleasedPins{};
 }
 
+Task<Result<StrandedPins>> Uploader::list_stranded_pins(ListStrandedPinsRequest request,
+                                                        rpc::CallContext /*call*/) {
+  co_return StrandedPins{pin_sender_.list_stranded_files(request.backup),
+                         pin_receiver_.get_adoption_number()};
+}
+
+Task<Result<ReleasedPins>> Uploader::release_stranded_pins(ReleaseStrandedPinsRequest request,
+                                                           rpc::CallContext /*call*/) {
+  if (request.adoption_number != pin_receiver_.get_adoption_number()) {
+    co_return make_error(ErrorCode::conflict, "the shard has adopted pins since it listed the stranded ones");
+  }
+  CO_RETURN_IF_ERROR(co_await pin_sender_.release_pins(request.backup, request.files));
+  context_.runtime.logger.info("released {} files that another node has mirrored", request.files.size());
+  co_return ReleasedPins{};
+}
+
 Task<Result<DeferredFiles>> Uploader::assign_generations(AssignGenerationsRequest request,
                                                          rpc::CallContext /*call*/) {
   DeferredFiles deferred;

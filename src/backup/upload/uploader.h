@@ -18,6 +18,8 @@ class Uploader {
 
   Task<Result<UploadProgress>> get_progress(UploadProgressRequest request, rpc::CallContext call);
   Task<Result<ReleasedPins>> release_pins(ReleasePinsRequest request, rpc::CallContext call);
+  Task<Result<StrandedPins>> list_stranded_pins(ListStrandedPinsRequest request, rpc::CallContext call);
+  Task<Result<ReleasedPins>> release_stranded_pins(ReleaseStrandedPinsRequest request, rpc::CallContext call);
   Task<Result<DeferredFiles>> assign_generations(AssignGenerationsRequest request, rpc::CallContext call);
   // For an upload of data that has no pin. It shares the limit with the queues.
   Task<Result<>> acquire_bandwidth(std::uint64_t byte_count, std::stop_token stop) {

@@ -30,6 +30,8 @@ class FileFetcher {
   // Transfers are served in the order of their creation, but each percent that a source's disk is fuller
   // counts as 100 ms earlier. So none starves. Only the first call has an effect.
   void set_source_fullness(std::uint32_t disk_used_permille);
+  // Serves the transfer as if it had been created earlier. A rebuild counts as a minute earlier.
+  void advance_rank(Duration duration) { priority_.rank -= duration; }
   // Lets requests bypass the scheduler unless `byte_count` more bytes arrive anyway before the next call. A
   // transfer that is slower than the writes to its tablet would never end.
   void require_progress(std::uint64_t byte_count);
