@@ -76,11 +76,12 @@ struct ReplicaService::Components {
   TaskGroup tasks{shard.runtime.executor};
   Admission admission{shard};
   StreamLimiter stream_limiter{shard.runtime.executor};
-  SnapshotServer snapshot_server{shard, admission, stream_limiter};
+  CoreShareMeter core_share{shard.runtime.executor};
+  SnapshotServer snapshot_server{shard, admission, stream_limiter, core_share};
   MoveServer move_server{shard, admission, snapshot_server};
   Receiver receiver{shard, {shard.runtime, inbound_link, shard.rpc.get_local_address().node}};
   Reconciler reconciler{shard, admission, stream_limiter, move_server, receiver};
-  RequestHandler request_handler{shard, admission, reconciler};
+  RequestHandler request_handler{shard, admission, reconciler, core_share};
   IncomingMoves incoming_moves{receiver, reconciler};
   BandwidthProbe bandwidth_probe{receiver};
   FileSync file_sync{receiver, admission};

@@ -7,10 +7,12 @@ namespace tabletdb::replica {
 using messages::PackedReadResponse;
 using messages::WriteResponse;
 
-RequestHandler::RequestHandler(ReplicaContext shard, Admission& admission, Reconciler& reconciler)
+RequestHandler::RequestHandler(ReplicaContext shard, Admission& admission, Reconciler& reconciler,
+                               CoreShareMeter& core_share)
     : shard_(shard),
       admission_(admission),
       reconciler_(reconciler),
+      core_share_(core_share),
       memory_limits_{shard.storage.get_memory_limit_bytes()},
       read_limiter_(memory_limits_.replica_read_bytes) {
   shard.register_handler(this, &RequestHandler::handle_read);

@@ -15,7 +15,8 @@ namespace tabletdb::replica {
 class RequestHandler {
  public:
   // Registers the RPC handlers.
-  RequestHandler(ReplicaContext shard, Admission& admission, Reconciler& reconciler);
+  RequestHandler(ReplicaContext shard, Admission& admission, Reconciler& reconciler,
+                 CoreShareMeter& core_share);
 
   [[nodiscard]] RecentWrites& get_recent_writes() { return recent_writes_; }
   [[nodiscard]] ReadSnapshots& get_read_snapshots() { return read_snapshots_; }
@@ -36,10 +37,10 @@ class RequestHandler {
   ReplicaContext shard_;
   Admission& admission_;
   Reconciler& reconciler_;
+  CoreShareMeter& core_share_;
   RequestMemoryLimits memory_limits_;
   ReadLimiter read_limiter_;
   ReadSnapshots read_snapshots_{shard_};
-  CoreShareMeter core_share_{shard_.runtime.executor};
   RecentWrites recent_writes_;
   WriteHandler writes_{shard_, admission_, recent_writes_, memory_limits_};
   Acceptor acceptor_{shard_, admission_, writes_, read_limiter_};

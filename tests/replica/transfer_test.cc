@@ -293,6 +293,28 @@ TEST_F(Transfer, TakesTheBulkOfASlowSourceFromAnotherVoter) {
   EXPECT_LT(sent_fraction, 0.25);
 }
 
+TEST_F(Transfer, RequestsNoFileFromASourceThatIsShortOfCpu) {
+  create_tables(1, 4 * mebibyte);
+  write_to_node(0, 0, -1);
+  const auto run_slow_source = [&] {
+    for (const bool is_preempted : {true, false}) {
+      cluster.get_process(0).set_preempted(is_preempted);
+      simulation.run_for(is_preempted ? 92ms : 8ms);
+    }
+  };
+  for (int cycle = 0; cycle < 100; ++cycle) {
+    run_slow_source();
+  }
+  const std::uint64_t sent_bytes = count_sent_bytes(0);
+  begin_move(0, 0);
+  for (int cycle = 0; cycle < 30 && !has_vote(0); ++cycle) {
+    run_slow_source();
+  }
+  EXPECT_TRUE(has_vote(0));
+  EXPECT_LT(count_sent_bytes(0) - sent_bytes, tablet_bytes / 20);
+  verify_destination(0);
+}
+
 TEST_F(Transfer, RestartsTheHistoryOnlyIfTheCopyCanHideAnOverwrite) {
   create_tables(3, mebibyte);
   cluster.write_rows(tables[0], {{{-1, 0}, "only version"}});

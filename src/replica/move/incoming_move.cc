@@ -234,7 +234,9 @@ Task<Result<>> IncomingMove::create_replica(std::uint64_t fence) {
 Task<Result<RemoteSnapshot>> IncomingMove::open_snapshot(ReplicaLocation voter, SnapshotScope scope) {
   if (voter.incarnation != source_.incarnation) {
     // The snapshot must be taken after the source has frozen its purges.
-    CO_RETURN_IF_ERROR(co_await begin_round(std::nullopt, 0));
+    if (!is_source_frozen_) {
+      CO_RETURN_IF_ERROR(co_await begin_round(std::nullopt, 0));
+    }
     // The voter refuses a record that is older than its fence.
     const auto newest = shard_.get_topology().find_tablet(key_.table, key_.range.get_first_token());
     const OpenSnapshotRequest request{newest ? *newest : *tablet_, {},   key_.destination, {},
@@ -251,7 +253,9 @@ Task<Result<SnapshotInfo>> IncomingMove::begin_round(std::optional<SnapshotScope
   CO_ASSIGN_OR_RETURN(const ShardAddress address, shard_.get_address(source_));
   const BeginRoundRequest request{*tablet_, scope, round};
   const rpc::CallOptions options{.timeout = open_snapshot_timeout, .stop = stop_};
-  co_return co_await shard_.rpc.call(address, request, options);
+  Result<SnapshotInfo> info = co_await shard_.rpc.call(address, request, options);
+  is_source_frozen_ = info.has_value();
+  co_return info;
 }
 
 Task<Result<SourceProgress>> IncomingMove::update_source(MoveAction action, std::stop_token stop,

@@ -59,6 +59,7 @@ class IncomingMove {
   Base base_ = Base::none;
   ForwardRound round_ = 0;
   std::optional<LossWindow> source_window_;  // Set if the source was unconfirmed at its handoff.
+  bool is_source_frozen_ = false;  // It purges nothing more, unless this incarnation can no longer commit.
   bool can_use_other_voters_ = true;
   std::optional<StopScope> throttle_wait_;  // Set during wait_for_last_round().
 };

@@ -26,7 +26,14 @@ constexpr double assumed_speedup = 8;
 constexpr Duration failing_voter_timeout = 15s;
 // Files are fetched in rounds until this little is new, or until a round no longer shrinks the next.
 constexpr std::uint64_t last_round_bytes = 32 * mebibyte;
+// The steps of a move after its files take long with a source that is short of CPU time. Other moves can use
+// the link meanwhile, so its files go first.
+constexpr Duration slow_source_rank_offset = 20s;
+// Such a source needs less time to send this much than to compare it with the files of another voter.
+constexpr std::uint64_t min_avoided_bytes = mebibyte;
 constexpr std::size_t staging_concurrency = 16;
+// For less data, one page costs a slow source fewer round trips than a scan and a page for each difference.
+constexpr std::uint64_t min_scanned_bytes = 256 * kibibyte;
 
 std::uint64_t sum_file_bytes(const std::vector<storage::FileInfo>& files) {
   return std::ranges::fold_left(std::views::transform(files, &storage::FileInfo::size_bytes), 0UL,
@@ -55,6 +62,7 @@ Task<Result<>> compare_with_source(const ReplicaContext& shard, const PullOption
       .repaired_version = pull.repaired_version,
       .purge_horizon = pull.purge_horizon,
       .stop = pull.stop,
+      .min_scan_bytes = min_scanned_bytes,
       .local_replica = replica};
   co_return co_await compare_replicas(shard.runtime, shard.rpc, options, progress);
 }
@@ -116,6 +124,19 @@ std::uint64_t IncomingTransfer::count_missing_bytes(const std::vector<storage::F
   return byte_count;
 }
 
+void IncomingTransfer::record_snapshot(const RemoteSnapshot& snapshot, bool is_preferred) {
+  const SnapshotInfo& info = snapshot.get_info();
+  VoterState& state = voters_[snapshot.get_voter().incarnation];
+  // A copy that is half complete is worth its end.
+  state.is_short_of_cpu =
+      info.is_short_of_cpu &&
+      count_missing_bytes(info.files) > std::max(sum_file_bytes(info.files) / 2, min_avoided_bytes);
+  if (is_preferred && state.is_short_of_cpu && !state.files) {
+    fetcher_.advance_rank(slow_source_rank_offset);
+  }
+  state.files = info.files;
+}
+
 ReplicaLocation IncomingTransfer::choose_voter(const std::vector<ReplicaLocation>& voters,
                                                std::optional<IncarnationId> preferred) {
   const ReceiveScheduler& scheduler = fetcher_.get_receiver().scheduler;
@@ -125,7 +146,7 @@ ReplicaLocation IncomingTransfer::choose_voter(const std::vector<ReplicaLocation
     return files ? static_cast<double>(count_missing_bytes(*files)) : 0;
   };
   double unlimited_rate = std::max(scheduler.get_peak_rate(), 1.0);
-  bool is_preferred_slow = false;
+  bool is_preferred_slow = preferred && voters_[*preferred].is_short_of_cpu;
   for (const ReplicaLocation& voter : voters) {
     if (const std::optional<double> limit = scheduler.find_source_limit(voter.node)) {
       if (get_missing_bytes(voter) / *limit > min_exploring_seconds) {
@@ -146,7 +167,8 @@ ReplicaLocation IncomingTransfer::choose_voter(const std::vector<ReplicaLocation
     const double seconds = get_missing_bytes(voter) / rate;
     const double cost =
         (is_other ? other_voter_cost : 1) * (voter.incarnation == current_voter_ ? 1 : source_change_cost);
-    return std::tuple(is_excluded, seconds * cost, is_other);
+    // The rate of a voter that runs in bursts takes many seconds to measure.
+    return std::tuple(is_excluded, state.is_short_of_cpu, seconds * cost, is_other);
   };
   return std::ranges::min(voters, {}, get_cost);
 }
@@ -159,7 +181,7 @@ Task<Result<ReplicaLocation>> IncomingTransfer::fetch_bulk(std::vector<ReplicaLo
   std::uint64_t round_bytes = 0;
   const auto run_round = [&](ReplicaLocation voter) -> Task<Result<bool>> {
     CO_ASSIGN_OR_RETURN(const RemoteSnapshot snapshot, co_await open_snapshot(voter));
-    voters_[voter.incarnation].files = snapshot.get_info().files;
+    record_snapshot(snapshot, voter.incarnation == preferred);
     round_bytes = count_missing_bytes(snapshot.get_info().files);
     co_return co_await fetch_while(snapshot, [&] { return choose_voter(voters, preferred) == voter; }, stop);
   };

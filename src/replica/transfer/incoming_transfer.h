@@ -53,8 +53,10 @@ class IncomingTransfer {
   struct VoterState {
     std::optional<std::vector<storage::FileInfo>> files;  // Of its last snapshot.
     std::optional<TimePoint> excluded_from;               // Set while its calls fail.
+    bool is_short_of_cpu = false;                         // By its last snapshot.
   };
 
+  void record_snapshot(const RemoteSnapshot& snapshot, bool is_preferred);
   [[nodiscard]] topology::ReplicaLocation choose_voter(const std::vector<topology::ReplicaLocation>& voters,
                                                        std::optional<IncarnationId> preferred);
   [[nodiscard]] std::uint64_t count_missing_bytes(const std::vector<storage::FileInfo>& files) const;

@@ -26,9 +26,11 @@ struct SnapshotServer::Session {
   std::stop_source closed;
 };
 
-SnapshotServer::SnapshotServer(ReplicaContext shard, Admission& admission, StreamLimiter& stream_limiter)
+SnapshotServer::SnapshotServer(ReplicaContext shard, Admission& admission, StreamLimiter& stream_limiter,
+                               CoreShareMeter& core_share)
     : shard_(shard),
       admission_(admission),
+      core_share_(core_share),
       stream_limiter_(stream_limiter),
       tasks_(shard.runtime.executor, SchedulingClass::streaming) {
   shard.register_handler(this, &SnapshotServer::handle_open);
@@ -98,6 +100,7 @@ SnapshotInfo SnapshotServer::add_snapshot(ReplicaPointer replica, storage::Repli
                     .history_start_time = source.history_start_time,
                     .purge_history = snapshot.purge_history,
                     .is_confirmed = shard_.unconfirmed.is_confirmed(source.table, source.range)};
+  info.is_short_of_cpu = shard_.runtime.version_gate.is_active(5) && core_share_.is_short_of_cpu();
   for (const storage::FilePin& file : snapshot.files) {
     info.files.push_back(file.get_info());
     if (caller == shard_.rpc.get_local_address().node) {

@@ -10,6 +10,7 @@
 #include "replica/transfer/extent_reader.h"
 #include "replica/transfer/stream_limiter.h"
 #include "replica/transfer/transfer_messages.h"
+#include "runtime/core_share_meter.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::replica {
@@ -17,7 +18,8 @@ namespace tabletdb::replica {
 class SnapshotServer {
  public:
   // Registers the RPC handlers.
-  SnapshotServer(ReplicaContext shard, Admission& admission, StreamLimiter& stream_limiter);
+  SnapshotServer(ReplicaContext shard, Admission& admission, StreamLimiter& stream_limiter,
+                 CoreShareMeter& core_share);
 
   // Serves `snapshot`, which was taken of `replica`, to the replica `destination` on the node `caller`.
   SnapshotInfo add_snapshot(ReplicaPointer replica, storage::ReplicaSnapshot snapshot, SnapshotScope scope,
@@ -42,6 +44,7 @@ class SnapshotServer {
 
   ReplicaContext shard_;
   Admission& admission_;
+  CoreShareMeter& core_share_;
   StreamLimiter& stream_limiter_;
   ExtentReader extent_reader_;
   std::map<SnapshotId, SessionPointer> sessions_;

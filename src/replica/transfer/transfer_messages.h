@@ -31,7 +31,10 @@ struct SnapshotInfo {
   std::uint32_t disk_used_permille = 0;  // Of the voter's node.
   WallTime history_start_time;
   PurgeHistory purge_history;
-  bool is_confirmed = false;  // See UnconfirmedReplicas.
+  bool is_confirmed = false;     // See UnconfirmedReplicas.
+  bool is_short_of_cpu = false;  // See CoreShareMeter.
+
+  static constexpr std::array earlier_field_counts{9, 9, 9, 9};
 };
 
 // Pins the voter's data for `tokens`. For a rebuild it first raises its fence to tablet.version, durably.
