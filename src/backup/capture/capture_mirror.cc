@@ -56,14 +56,15 @@ void CaptureMirror::watch_shard(ShardKey shard) {
 Task<> CaptureMirror::run_watch(ShardKey shard) {
   const rpc::CallOptions options{.stop = tasks_.get_stop_token()};
   const ListStrandedPinsRequest request{job_.get_record().status.id};
-  TimePoint end_time = context_.get_time() + shard_watch_duration;
-  do {
+  for (TimePoint end_time = context_.get_time() + shard_watch_duration;
+       context_.get_time() < end_time && !options.stop.stop_requested();) {
     auto pins = co_await context_.call_shard(shard.first, shard.second, request, options);
     if (pins && !pins->files.empty()) {
       end_time = context_.get_time() + shard_watch_duration;
       co_await start_mirrors(shard, *std::move(pins));
     }
-  } while (context_.get_time() < end_time && co_await sleep_for(stranded_poll_interval, options.stop));
+    co_await sleep_for(stranded_poll_interval, options.stop);
+  }
   watched_shards_.erase(shard);
 }
 
