@@ -33,7 +33,7 @@ Single runs with disks of 1 GiB, before the planner's fix.
 
 ## `5fd2969`
 
-[Three runs](../docs/reference/performance.md#adding-nodes) took 1.13 to 1.15 times the floor, with 63 to 88 small moves before relief, below the share of 96. Nothing was changed for relief on one machine, and the limit above stands.
+[Three runs](earlier-performance-figures.md#adding-nodes) took 1.13 to 1.15 times the floor, with 63 to 88 small moves before relief, below the share of 96. Nothing was changed for relief on one machine, and the limit above stands.
 The planner had changed since the run with 174 small moves; which change ended that was not examined.
 
 The write p99 of the median second is 2.0 times the steady one, against 1.8 earlier. The model used to count about five seconds before and after the event, in which it read all metrics, and no longer does.

@@ -3,7 +3,7 @@
 **Problem.** Transfers and the data path were redesigned for large clusters. No figure of a small one should get over 10% worse unweighed.
 
 `tools.bench` ran both versions alternately on idle 8-core VMs, twice. The first series used `6805482` with the two changes of credit and CPU share that followed it, at `--scale 0.4`
-(three runs) and 0.2 (two runs). The second used `f72cd63` at 0.2 (three runs). [Performance](../docs/reference/performance.md#three-nodes) has the second series, and size and reads from
+(three runs) and 0.2 (two runs). The second used `f72cd63` at 0.2 (three runs). [A table](earlier-performance-figures.md#three-nodes) has the second series, and size and reads from
 the first. The load generator had two cores, which it shared with the fourth node. TLS and the 30-minute run were not compared.
 
 | Figure that was over 10% worse in a series | First: current; 0.1.0 | Second: current; 0.1.0 |

@@ -1,6 +1,6 @@
 # Further figures of release 0.1.0
 
-These supplement the [3-node comparison](../docs/reference/performance.md#release-010-on-three-nodes), and share its setup. They were not measured again after that release.
+These supplement the [3-node comparison](earlier-performance-figures.md#release-010-on-three-nodes), and share its setup. They were not measured again after that release.
 
 ## Scale-out and faults
 
