@@ -107,7 +107,8 @@ TEST_P(CaptureMirrors, FreeTwoSlowReplicasOfOneTablet) {
   move_from_slow_node(2);
   EXPECT_EQ(get_held_bytes(1) + get_held_bytes(2), 0);
   EXPECT_LT(get_held_bytes(4) + get_held_bytes(5), get_live_bytes(4) / 5);
-  finish_backup();
+  const JobStatus job = finish_backup();
+  EXPECT_TRUE(GetParam() != no_node || job.message.empty()) << job.message;
 }
 
 TEST_P(CaptureMirrors, NeedNoStateOfTheFormerLeader) {

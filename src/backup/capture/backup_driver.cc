@@ -219,9 +219,12 @@ Task<Result<>> BackupDriver::upload_captures() {
 }
 
 Task<Result<>> BackupDriver::replace_lost_captures() {
-  const auto is_lost = [this](const Capture& capture) -> Task<Result<bool>> {
+  std::size_t released_count = 0;  // The loss of these is planned.
+  const auto is_lost = [&](std::size_t table_index, const Capture& capture) -> Task<Result<bool>> {
     CO_ASSIGN_OR_RETURN(const std::optional<FileId> file, co_await find_missing_file(capture));
-    if (file) {
+    if (file && planner_.is_released(table_index, capture)) {
+      ++released_count;
+    } else if (file) {
       context_.runtime.logger.info("backup {}: file {} of node {} is not in the store", id_, *file,
                                    context_.get_node_name(capture.node));
     }
@@ -242,11 +245,15 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
     CO_ASSIGN_OR_RETURN(is_stored, co_await upload_files(unreachable_shard_timeout));
   }
   CO_RETURN_IF_ERROR(co_await check_late_captures());
-  job_.set_note(
-      NoteKind::repeated_captures,
-      totals.missing_count > 0
-          ? fmt::format("{} replicas were captured again, and can have later rows", totals.missing_count)
-          : describe_replaced_captures(replaced_capture_count_ + totals.replaced_count));
+  if (totals.missing_count > 0) {
+    job_.set_note(
+        NoteKind::repeated_captures,
+        fmt::format("{} replicas were captured again, and can have later rows", totals.missing_count));
+  } else if (totals.replaced_count > released_count) {
+    job_.set_note(
+        NoteKind::repeated_captures,
+        describe_replaced_captures(replaced_capture_count_ + totals.replaced_count - released_count));
+  }
   co_return {};
 }
 

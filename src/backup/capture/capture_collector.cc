@@ -372,7 +372,7 @@ Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate i
     std::vector<std::pair<const Capture*, SlotCounts>> losses;
     for (const Capture& capture : table.captures) {
       co_await maybe_yield();
-      CO_ASSIGN_OR_RETURN(const bool is_capture_lost, co_await is_lost(capture));
+      CO_ASSIGN_OR_RETURN(const bool is_capture_lost, co_await is_lost(index, capture));
       if (is_capture_lost) {
         losses.emplace_back(&capture, count_slots_by_range(capture_sets_[index], capture.range));
       }

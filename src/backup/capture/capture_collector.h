@@ -35,7 +35,7 @@ using SlotCounts = std::vector<std::pair<TabletRange, std::size_t>>;
 
 class CaptureCollector {
  public:
-  using CapturePredicate = std::function<Task<Result<bool>>(const Capture&)>;
+  using CapturePredicate = std::function<Task<Result<bool>>(std::size_t table_index, const Capture&)>;
 
   // The file lists of new captures go to `spool`.
   CaptureCollector(BackupContext& context, RunningJob& job, Spool& spool);

@@ -25,6 +25,10 @@ class ExchangePlanner {
   }
   Task<> close() { return mirror_.close(); }
 
+  // True if a mirror has replaced files of `capture`.
+  [[nodiscard]] bool is_released(std::size_t table_index, const Capture& capture) const {
+    return mirror_.is_released(table_index, capture);
+  }
   // True if a shard keeps stranded files (see UploadProgress) that no mirror could replace.
   [[nodiscard]] bool has_unmirrored_files() const;
   // True if mirrors have replaced captures since replace_released_captures(), and seem to have ended. An
