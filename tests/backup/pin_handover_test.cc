@@ -104,6 +104,14 @@ TEST_F(PinHandoverOnBusyLeader, FreesTheSourceOfAMove) {
   EXPECT_TRUE(cluster.get_simulation().run_until([&] { return get_held_bytes(0) == 0; }, 2s));
 }
 
+TEST_F(PinHandoverOnBusyLeader, ReleasesAFileRightAfterItsUpload) {
+  cluster.set_store_down(false);
+  const auto get_statistics = [&] { return cluster.get_shard(0).backup->get_statistics(); };
+  cluster.run_until([&] { return get_statistics().max_release_delay > Duration(); }, "a file is released",
+                    10min);
+  EXPECT_LT(get_statistics().max_release_delay, 1s);
+}
+
 TEST_F(PinHandoverOnBusyLeader, DriverReleasesThePinsOfACancelledBackup) {
   require(cluster.call_operator(CancelJobRequest{backup}));
   EXPECT_TRUE(cluster.get_simulation().run_until([&] { return cluster.list_pins().empty(); }, 3s));

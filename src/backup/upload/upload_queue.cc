@@ -4,6 +4,7 @@
 #include <array>
 
 #include "backup/upload/pin_receiver.h"
+#include "runtime/run_on.h"
 #include "storage/files/file_checksum.h"
 #include "storage/files/file_registry.h"
 
@@ -226,7 +227,8 @@ Task<> UploadQueue::run_upload(Upload& upload) {
   if (was_uploaded) {
     upload.is_stored = true;
     start_uploads();
-    outcome = co_await finish_upload(upload, *was_uploaded);
+    // The space is free after this, so it must not wait behind the chunks of other uploads.
+    outcome = co_await run_in_class(SchedulingClass::flush, finish_upload(upload, *was_uploaded));
   } else if (upload.read_error && !stop.stop_requested() && should_abandon(upload)) {
     resources_.on_unreadable_file(upload.file, *upload.read_error);
     outcome = co_await release_file(upload.file);
