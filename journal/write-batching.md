@@ -176,6 +176,42 @@ Unrouted, it was 78, 92 and 83 against 85, 91 and 75. A difference of 20% would 
 On 24 nodes, before one batch in flight, the peak for each core was 38,300 (31,900-42,500) with routing and 24,900 (21,000-27,900) without, against 23,200 and 17,800 in release 0.1.0. The same cores as 3 nodes of 8 shards reached 44,500.
 The Apache Java driver 4.19 at its defaults limited the rate to 16,000, at 36 µs for each write.
 
+## The window and the sync
+
+**Problem.** Between `f53864a` and release `1a7fe88`, the write p99 of 24 nodes at the reference load rose from 4.0 to 5.9 ms, while the CPU time fell from 241 to 187 µs.
+
+**Cause.** A replica serves three coordinators. When its sync ends, the next one starts at once for those that wait, and the batch that the response releases just misses it. So a write waits for the previous batch, which takes up to two syncs, and then for up to two of its own.
+Without the window it waits for two at most. That matters where the round trip is mostly the sync.
+
+Paired trials on three nodes with `cloud` disks, at the reference load; the median of five seconds each. The shared disk was too noisy, with a p99 of 1.2 to 93 ms whatever the variant.
+
+| A batch waits at most | Median; p99, ms | CPU µs | Packets |
+|---|---|---|---|
+| Three round trips, as before | 2.95; 4.10 | 153 | 2.15 |
+| Not at all | 1.80; 2.98 | 214 | 4.64 |
+| **Three times the round trip less that of the local replica** | 2.03; 3.41 | 218 | 3.62 |
+| That, but at least half a round trip | 2.16; 3.15 | 216 | 3.34 |
+| That, but at least one | 2.65; 3.74 | 174 | 2.34 |
+
+Without any window, the routed peak on `nvme` fell from 155,000 to 139,000. With the discount, 60,000 writes/s took 45 instead of 41 µs each, and gained no latency. So only a shard that is under 35% busy, with its background work, discounts the sync.
+The discount is at most 2 ms, so that a slow local disk does not pass for a short network. A coordinator without a replica has none.
+
+The replica could report its own time instead, which is exact, but needs a new field. The round trip of a ping is not known on a busy connection.
+
+| Final rule, against none; `cloud` disks | p99 before, ms | After | Packets of replication | CPU µs |
+|---|---|---|---|---|
+| Reference load | 4.1; 3.9; 4.0; 4.1; 4.1; 3.7 | 3.3; 3.1; 3.3; 3.2; 3.0; 3.4 | 1.2; 2.8 | 148; 214 |
+| 45,000 writes/s | 4.6; 4.3; 4.2; 4.8; 5.8; 5.0 | 4.2; 4.8; 4.2; 4.5; 5.0; 4.9 | | 38; 45 |
+| Reference load, round trip of 1 ms | 7.2 | 7.3 | 0.76; 0.74 | 116; 130 |
+| 2 ms | 9.8 | 9.8 | 0.55; 0.55 | 110; 127 |
+| 10 ms | 32.8 | 33.0 | 0.19; 0.19 | 94; 86 |
+
+In those trials the local replica had no window on a long network either, which explains the CPU time at 1 and 2 ms. Its timeout now follows the round trip of the quorum.
+
+**Cost.** On a short network, an idle shard again spends the CPU time and the packets that the window had saved. [The packets of a write](write-packets.md) counts those on a long one.
+
+**Tests.** `BatchWindowTest.AWriteOnAShortNetworkWaitsForNoSyncOfAnEarlierBatch` has a median of 1.6 instead of 2.1 ms, and fails without the change. `ABusyShardKeepsOneBatchInFlightOnAShortNetwork` fails without the condition on the load.
+
 ## A minimum time between wake-ups, again (rejected)
 
 At the reference load nothing is batched, so a write costs 8 wake-ups, 5 packets and 3 syncs. The profile has 10% of a core in receiving packets and waking their readers, 4% in sending, 9% in the disk and io_uring, and 10% in user code.

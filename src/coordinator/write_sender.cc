@@ -57,6 +57,16 @@ Duration compute_quorum_round_trip(const WriteRound& round) {
   return index < round_trips.size() ? round_trips[index] : Duration();
 }
 
+// The round trip of the replica on `local_node`, which has no network in it. 0 if there is none.
+Duration estimate_sync_time(const WriteRound& round, NodeId local_node) {
+  for (const auto& [slot, replica] : std::views::enumerate(round.quorum.tablet->replicas)) {
+    if (replica.node == local_node) {
+      return round.destinations[slot]->streams[std::to_underlying(round.priority)].window.get_round_trip();
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 struct OutgoingWriteBatch {
@@ -75,9 +85,14 @@ struct OutgoingWriteBatch {
   bool is_deferred = false;  // Its writes are for one tablet, and wait for their replica together.
   std::vector<Entry> entries;
   std::size_t size_bytes = 0;
-  Duration quorum_round_trip{};  // That of its first write. See BatchWindow::get_open_time().
+  // Both are those of its first write. See BatchWindow::get_open_time().
+  Duration quorum_round_trip{};
+  Duration sync_time{};
 
   [[nodiscard]] BatchStream& get_stream() const { return destination.streams[std::to_underlying(priority)]; }
+  [[nodiscard]] TimePoint get_send_time() const {
+    return get_stream().window.get_open_time(quorum_round_trip, sync_time);
+  }
   [[nodiscard]] bool can_add(const WriteRound& round) const {
     return entries.size() < max_batch_write_count &&
            size_bytes + round.request.partition.size() <= messages::WriteBatchRequest::target_bytes &&
@@ -243,6 +258,9 @@ void WriteSender::add_to_batch(const WriteRoundPointer& round, std::size_t slot)
   const auto batch = std::make_shared<OutgoingWriteBatch>(destination, round->priority, round->deadline);
   batch->add_entry({round, slot});
   batch->quorum_round_trip = compute_quorum_round_trip(*round);
+  if (core_load_.is_mostly_idle()) {
+    batch->sync_time = estimate_sync_time(*round, context_.rpc.get_local_address().node);
+  }
   stream.open_batch = batch.get();
   start_batch(batch);
 }
@@ -256,8 +274,7 @@ void WriteSender::start_batch(const BatchPointer& batch) {
 
 bool WriteSender::should_delay(const OutgoingWriteBatch& batch) const {
   return batch.get_stream().open_batch == &batch && batch.size_bytes < max_delayed_batch_bytes &&
-         context_.runtime.executor.get_time() <
-             batch.get_stream().window.get_open_time(batch.quorum_round_trip);
+         context_.runtime.executor.get_time() < batch.get_send_time();
 }
 
 // Starts after the tasks that were runnable when the batch was opened.
@@ -265,7 +282,7 @@ Task<> WriteSender::send_batch(BatchPointer batch) {
   const Clock& clock = context_.runtime.executor;
   BatchStream& stream = batch->get_stream();
   while (should_delay(*batch)) {
-    co_await stream.batch_released.wait({}, stream.window.get_open_time(batch->quorum_round_trip));
+    co_await stream.batch_released.wait({}, batch->get_send_time());
   }
   batch->seal();
   context_.runtime.sync_points.mark(batch->is_deferred ? "coordinator.write.deferred"

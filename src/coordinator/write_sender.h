@@ -11,6 +11,7 @@
 #include <boost/unordered/unordered_node_map.hpp>
 
 #include "coordinator/batch_window.h"
+#include "coordinator/core_load_meter.h"
 #include "coordinator/missed_writes.h"
 #include "coordinator/unanswered_calls.h"
 #include "coordinator/write_round.h"
@@ -82,6 +83,7 @@ class WriteSender {
   const RequestContext& context_;
   MissedWrites& missed_writes_;
   TaskGroup tasks_;
+  CoreLoadMeter core_load_{context_.runtime.executor};
   boost::unordered_node_map<std::pair<NodeId, ShardIndex>, WriteDestination>
       destinations_;                     // Never iterated.
   std::size_t backlog_bytes_ = 0;        // Of all destinations.

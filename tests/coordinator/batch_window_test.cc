@@ -1,40 +1,44 @@
 // Writes share their calls to a replica according to the round trip.
 #include <gtest/gtest.h>
 
+#include "runtime/run_on.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::test {
 namespace {
 
-// Node 0 coordinates.
 class BatchWindowTest : public testing::Test {
  protected:
   static constexpr Duration round_trip = 8ms;
 
-  BatchWindowTest() {
+  BatchWindowTest() { set_round_trip(round_trip); }
+
+  void set_round_trip(Duration duration) {
     for (std::size_t node_index = 1; node_index < 3; ++node_index) {
       cluster.get_simulation().set_propagation_delay(SimulatedCluster::get_host(0),
-                                                     SimulatedCluster::get_host(node_index), round_trip);
+                                                     SimulatedCluster::get_host(node_index), duration);
     }
     write_periodically(50, 3 * round_trip);
   }
 
   // Returns the latency.
-  Task<Duration> write_row(server::Shard& shard, TimePoint start_time, std::size_t value_bytes) {
+  Task<Duration> write_row(TimePoint start_time, std::size_t value_bytes) {
     co_await sleep_until(start_time);
     const Partition partition = make_row_write(schema, ++last_key, 0, Bytes(value_bytes, 'x'), 1);
-    const auto result =
-        co_await shard.coordinator->write(schema, partition, Consistency::quorum, start_time + 5s);
+    server::Shard& shard = cluster.get_shard(last_key % coordinator_count);
+    const auto result = co_await run_on(shard.runtime.executor, [&] {
+      return shard.coordinator->write(schema, partition, Consistency::quorum, start_time + 5s);
+    });
     EXPECT_TRUE(result.has_value());
     co_return get_time() - start_time;
   }
 
   // Returns the latencies in ascending order.
   std::vector<Duration> write_periodically(int write_count, Duration interval, std::size_t value_bytes = 8) {
-    auto latencies = cluster.run([&](server::Shard& shard) {
+    auto latencies = cluster.run([&](server::Shard& /*shard*/) {
       std::vector<Task<Duration>> writes;
       while (std::ssize(writes) < write_count) {
-        writes.push_back(write_row(shard, get_time() + (std::ssize(writes) * interval), value_bytes));
+        writes.push_back(write_row(get_time() + (std::ssize(writes) * interval), value_bytes));
       }
       return wait_for_all(std::move(writes));
     });
@@ -50,6 +54,7 @@ class BatchWindowTest : public testing::Test {
   SimulatedCluster cluster{{.shard_count = 1, .disk_capacity_bytes = 256 * mebibyte}};
   TableSchema schema = cluster.create_table("table", 3, 1);
   std::int64_t last_key = 0;
+  std::int64_t coordinator_count = 1;
 };
 
 TEST_F(BatchWindowTest, SmallWritesTakeOneCallForEachRoundTrip) {
@@ -70,6 +75,34 @@ TEST_F(BatchWindowTest, TheLocalReplicaTakesFewCallsWhileTheQuorumIsSlow) {
 
 TEST_F(BatchWindowTest, AWriteToAnIdleReplicaIsNotDelayed) {
   EXPECT_LT(write_periodically(51, 2 * round_trip)[25], round_trip * 5 / 4);
+}
+
+TEST_F(BatchWindowTest, AWriteOnAShortNetworkWaitsForNoSyncOfAnEarlierBatch) {
+  coordinator_count = 3;
+  set_round_trip({});
+  const Duration idle_latency = write_periodically(201, round_trip)[100];
+  const Duration busy_latency = write_periodically(2001, 200us)[1000];
+  // It still waits for the sync that is in progress on each replica.
+  EXPECT_LT(busy_latency / 1us, idle_latency / 1us * 9 / 4);
+}
+
+TEST_F(BatchWindowTest, ABusyShardKeepsOneBatchInFlightOnAShortNetwork) {
+  constexpr int write_count = 2000;
+  set_round_trip({});
+  cluster.get_simulation().set_step_duration(8us);
+  const std::size_t initial_count = count_received_batches();
+  write_periodically(write_count, 150us);
+  cluster.get_simulation().set_step_duration({});
+  EXPECT_LT(count_received_batches() - initial_count, write_count / 7);
+}
+
+TEST_F(BatchWindowTest, ASlowLocalDiskAddsNoCallsOnALongNetwork) {
+  constexpr int round_trip_count = 50;
+  cluster.get_simulation().get_disk(SimulatedCluster::get_host(0)).set_speed({.operations_per_second = 50});
+  write_periodically(50, 3 * round_trip);
+  const std::size_t initial_count = count_received_batches();
+  write_periodically(20 * round_trip_count, round_trip / 20);
+  EXPECT_LE(count_received_batches() - initial_count, round_trip_count + 2);
 }
 
 TEST_F(BatchWindowTest, ALargeWriteIsNotDelayed) {
