@@ -25,4 +25,4 @@ On real processes, a client that resumed when the request appeared got 451 more 
 **Cost.** That switchover took 25 s, where about 20 were usual. A primary takes no write after a drill whose standby has write access. The leader sends one `HEAD` in 2 s, and each node one in 10 s: at first only the leader did, which left a primary without etcd unfenced. A node with a continuous backup starts after a few requests to the store, or 3 s later if that is down. Each replicated write has one more virtual call.
 
 **What cannot be fixed.** A stopped primary starts without the store. Its disks, its etcd and its failing requests are the same whether or not a standby was promoted meanwhile, and if none was, it must serve, because a backup never takes the database down.
-It is fenced when it reaches the store. A standby with read access sends nothing, so there `promote` can only require an idle primary, and says that it has set no fence.
+It is fenced when it reaches the store, and an expected failure shows the case. A standby with read access sends nothing, so there `promote` can only require an idle primary, and says that it has set no fence.

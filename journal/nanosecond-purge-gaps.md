@@ -12,9 +12,9 @@
 **CP3 in a tablet that mixes units.** Such a tablet checks no write, and a repair skipped the tombstone, which was behind its horizon. So the loss had no end. Refusing writes near every old mark would refuse ordinary ones for good.
 The repairs up to the first one that begins 10 minutes after the upgrade now compare such a tablet in full and without a horizon. All replicas then have the tombstone and keep it, so it hides the write from the start, as in Cassandra.
 On real processes after an upgrade from the release, 200 of 200 inserts were read and then vanished; now none is read.
-That costs full comparisons of those tablets, and the space of the tombstones that return. The test is `BackdatedWrite.ANanosecondDeletionThatAnEarlierReleaseHasPartlyPurged*`.
+That costs full comparisons of those tablets, and the space of the tombstones that return. The test is `PartlyPurgedNanoseconds.HideAWriteOnAllReplicasAfterARepair`.
 
 **No fix is possible before the first repair.** Let replica C be down, and A and B have purged a tombstone under the earlier release. In one history its timestamp was T microseconds, in the other 1000 T nanoseconds. The release recorded T for both, so A, B and etcd
-have the same bytes. In the first history a current write must succeed and stay; in the second, C's tombstone hides it. Only C can tell them apart, which is what the repair asks it.
+have the same bytes. In the first history a current write must succeed and stay; in the second, C's tombstone hides it. Only C can tell them apart, which is what the repair asks it. The test without the repair is an expected failure.
 
 A tablet with only Paxos state counts as having another unit, and holds back its standby until that state is purged.

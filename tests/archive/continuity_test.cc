@@ -127,9 +127,8 @@ TEST(ArchiveContinuity, ACrashBeforeTheReportIsConsumedIsAGap) {
   expect_gap_after_crash(cluster);
 }
 
-TEST(ArchiveContinuity, HasAWriteThatSpreadsAfterTheCrashOfItsOnlyReplica) {
-  ArchiveCluster cluster;
-  const Partition partition = test::make_row_write(cluster.schema, 1, 0, "unacknowledged",
+void spread_write_after_crash(ArchiveCluster& cluster, std::size_t value_bytes) {
+  const Partition partition = test::make_row_write(cluster.schema, 1, 0, Bytes(value_bytes, 'v'),
                                                    cluster.get_wall_time().time_since_epoch().count());
   const auto tablet =
       cluster.get_shard(0).view.get_snapshot()->find_tablet(cluster.schema.id, partition.key.token);
@@ -140,7 +139,20 @@ TEST(ArchiveContinuity, HasAWriteThatSpreadsAfterTheCrashOfItsOnlyReplica) {
   cluster.run_for(2s);
   cluster.rows = cluster.read_all_rows(cluster.schema);
   ASSERT_EQ(cluster.rows.size(), 1);
+}
+
+TEST(ArchiveContinuity, HasAWriteThatSpreadsAfterTheCrashOfItsOnlyReplica) {
+  ArchiveCluster cluster;
+  spread_write_after_crash(cluster, 100);
   cluster.expect_all_rows_archived();
+}
+
+TEST(ArchiveContinuity, DISABLED_HasAWriteThatSpreadsAsAFile) {
+  ArchiveCluster cluster({.disk_capacity_bytes = gibibyte});
+  spread_write_after_crash(cluster, 5 * mebibyte);
+  const TimeInterval interval{cluster.start_time, cluster.run_until_archived()};
+  EXPECT_EQ(cluster.read_archived_rows(interval).size(), 1)
+      << "the stream lacks a row that a read has returned";
 }
 
 TEST(ArchiveContinuity, ARestartWithMoreShardsLeavesNoGap) {

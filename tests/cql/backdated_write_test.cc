@@ -413,21 +413,39 @@ TEST_F(BackdatedWrite, AMarkOfAnEarlierReleaseCountsAsNanosecondsInSuchATablet) 
   expect_refusal("UPDATE k.b SET v = 'old' WHERE p = 1 AND c = 0");
 }
 
-// Only the third replica has the tombstone, as if an earlier release had purged it on the others.
-TEST_F(BackdatedWrite, ANanosecondDeletionThatAnEarlierReleaseHasPartlyPurgedHidesAWriteOnAllReplicas) {
-  create_table("gc_grace_seconds = 0");
-  run_statement("UPDATE k.b SET v = 'old' WHERE p = 2 AND c = 0");
-  ASSERT_EQ(purge_table(), 3);
-  const topology::TabletRecord tablet = cluster.list_tablets(table).front();
-  const Bytes key = serialize_integer<std::int32_t>(1);
-  delete_in_nanoseconds_on_last_slot(tablet, {compute_token(key), key});
-  record_upgrade();
+class PartlyPurgedNanoseconds : public BackdatedWrite {
+ protected:
+  // Only the last replica has the tombstone, as if an earlier release had purged it on the others.
+  PartlyPurgedNanoseconds() {
+    create_table("gc_grace_seconds = 0");
+    run_statement("UPDATE k.b SET v = 'old' WHERE p = 2 AND c = 0");
+    EXPECT_EQ(purge_table(), 3);
+    const topology::TabletRecord tablet = cluster.list_tablets(table).front();
+    const Bytes key = serialize_integer<std::int32_t>(1);
+    delete_in_nanoseconds_on_last_slot(tablet, {compute_token(key), key});
+    holder_index_ = cluster.get_node_index(tablet.replicas[2].node);
+    record_upgrade();
+  }
+
+  void expect_hidden_write_on_other_replicas() {
+    cluster.stop_node(holder_index_);
+    SimulatedClient writer(cluster, (holder_index_ + 1) % 3);
+    ASSERT_THAT(writer.run_query("UPDATE k.b SET v = 'old' WHERE p = 1 AND c = 0"), SucceedsWithSuffix(""));
+    EXPECT_FALSE(writer.run_query("SELECT v FROM k.b WHERE p = 1").value().ends_with("old"))
+        << "a read has returned a write that the last replica hides";
+  }
+
+ private:
+  std::size_t holder_index_ = 0;
+};
+
+TEST_F(PartlyPurgedNanoseconds, HideAWriteOnAllReplicasAfterARepair) {
   repair_table();
-  const std::size_t holder_index = cluster.get_node_index(tablet.replicas[2].node);
-  cluster.stop_node(holder_index);
-  SimulatedClient writer(cluster, (holder_index + 1) % 3);
-  ASSERT_THAT(writer.run_query("UPDATE k.b SET v = 'old' WHERE p = 1 AND c = 0"), SucceedsWithSuffix(""));
-  EXPECT_FALSE(writer.run_query("SELECT v FROM k.b WHERE p = 1").value().ends_with("old"));
+  expect_hidden_write_on_other_replicas();
+}
+
+TEST_F(PartlyPurgedNanoseconds, DISABLED_HideAWriteOnAllReplicasBeforeARepair) {
+  expect_hidden_write_on_other_replicas();
 }
 
 TEST_F(BackdatedWrite, PaxosStateDoesNotStopThePurgeOfNanoseconds) {

@@ -33,3 +33,18 @@ def test_backup_needs_no_link_from_the_leader_to_a_coordinator_of_batches():
 @pytest.mark.known_bug("O33")
 def test_speculative_creation_does_not_undo_a_drop():
     run_disabled_test("cql_test", "AbandonedStatement.DISABLED_CopyOfACreation*", "the delayed copy has run")
+
+
+@pytest.mark.known_bug("O4")
+def test_old_primary_that_starts_without_the_store_takes_no_write():
+    run_disabled_test("replay_test", "Promotion.DISABLED_FencesAStoppedPrimary*", "has acknowledged a write")
+
+
+@pytest.mark.known_bug("CP3")
+def test_partly_purged_nanoseconds_hide_a_write_before_the_first_repair():
+    run_disabled_test("cql_test", "PartlyPurgedNanoseconds.DISABLED_*", "that the last replica hides")
+
+
+@pytest.mark.known_bug("H1")
+def test_continuous_backup_has_a_timed_out_write_that_spreads_as_a_file():
+    run_disabled_test("archive_test", "ArchiveContinuity.DISABLED_HasAWriteThatSpreads*", "lacks a row")

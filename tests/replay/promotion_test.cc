@@ -301,6 +301,15 @@ TEST_F(Promotion, FencesAStoppedPrimaryBeforeItsFirstWrite) {
   EXPECT_THAT(try_statement(primary, insert), cql::FailsWithCql(cql::CqlErrorCode::invalid, "is fenced"));
 }
 
+TEST_F(Promotion, DISABLED_FencesAStoppedPrimaryThatStartsWithoutTheStore) {
+  start_standby();
+  stop_primary_nodes(3);
+  expect_lossless_promotion();
+  primary.set_store_down(true);
+  restart_primary_nodes();
+  EXPECT_FALSE(try_write_through(0)) << "the old primary has acknowledged a write";
+}
+
 TEST_F(Promotion, FencesALostPrimaryThatReturns) {
   start_standby();
   for (std::size_t index = 0; index < 3; ++index) {
