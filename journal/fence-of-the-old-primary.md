@@ -14,10 +14,11 @@
 
 **Fix.** The [protocol](../docs/internals/continuous-backup.md#promotion) has three objects: the primary announces that it obeys, the standby requests, and the primary confirms with a time. Without the announcement, a request to a primary of format
 version 4 would take effect at its finalization, long after. No request is withdrawn, because a starting node may have read it. A schema statement that ends after the fence gets `WriteTimeout`, since no replica checks it.
+A role statement is refused in its own transaction, because the promoted cluster would keep a right that it revokes.
 
 `--accept-data-loss` also fences a silent primary, without waiting. It does not fence one that goes on: that is a drill, or the documented way to rebuild a standby after a gap.
 
-**Tests:** `Promotion.Fences*`, `HasTheWritesThatRaceWithTheFence`, `DoesNotFence*`, `SaysThat*`, and `test_a_promotion_fences_the_running_primary`.
+**Tests:** `Promotion.Fences*`, `HasTheWritesThatRaceWithTheFence`, `DoesNotFence*`, `SaysThat*`, `test_a_promotion_fences_the_running_primary` and `test_a_fenced_primary_refuses_changes_of_roles`.
 `DoesNotReuseTheEvidenceOfAnEarlierPromotion` writes to the primary after a promotion, so its first standby now has only read access.
 
 On real processes, a client that resumed when the request appeared got 451 more writes acknowledged, and the promoted cluster had all of them.

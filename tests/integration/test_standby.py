@@ -105,6 +105,20 @@ def test_a_promotion_fences_the_running_primary(followed_primary, connect):
     session.execute("INSERT INTO fleet.devices (id) VALUES (2)")
 
 
+def test_a_fenced_primary_refuses_changes_of_roles(tmp_path, start_cluster, connect):
+    primary = start_cluster(node_count=1, shard_count=1, is_secure=True)
+    session = connect(primary)
+    session.execute("CREATE ROLE analyst")
+    primary.run("backup", "continuous", "enable", tmp_path / "store")
+    pattern = "store/archive/*/stops/fenceable"
+    wait_until(lambda: list(tmp_path.glob(pattern)), "the primary announces that it obeys a fence")
+    announcement = next(tmp_path.glob(pattern))
+    announcement.with_name("fence").hardlink_to(announcement)
+    wait_until(lambda: primary.run("status")["cluster"]["is_fenced"], "the primary is fenced")
+    with pytest.raises(InvalidRequest, match="is fenced"):
+        session.execute("DROP ROLE analyst")
+
+
 def test_a_promotion_without_evidence_fails(followed_primary):
     primary, standby = followed_primary
     primary.run("backup", "continuous", "disable")

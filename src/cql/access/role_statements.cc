@@ -24,6 +24,12 @@ std::unexpected<CqlError> map_error(Error error) {
 CqlResult<> edit_roles(topology::ClusterRecord& cluster,
                        const std::function<void(topology::ClusterRecord&)>& edit) {
   return catch_cql_error([&] {
+    // The promoted cluster would keep a right that is revoked here.
+    if (cluster.is_fenced) {
+      throw_invalid(
+          "This cluster is fenced, because its standby was promoted. It refuses changes of roles until "
+          "`tabletdb backup continuous disable`");
+    }
     const std::size_t previous_bytes = encode(cluster.roles).size();
     edit(cluster);
     if (encode(cluster.roles).size() > std::max(previous_bytes, max_encoded_role_bytes)) {
