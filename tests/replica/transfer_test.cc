@@ -293,25 +293,53 @@ TEST_F(Transfer, TakesTheBulkOfASlowSourceFromAnotherVoter) {
   EXPECT_LT(sent_fraction, 0.25);
 }
 
-TEST_F(Transfer, RequestsNoFileFromASourceThatIsShortOfCpu) {
-  create_tables(1, 4 * mebibyte);
-  write_to_node(0, 0, -1);
-  const auto run_slow_source = [&] {
-    for (const bool is_preempted : {true, false}) {
-      cluster.get_process(0).set_preempted(is_preempted);
-      simulation.run_for(is_preempted ? 92ms : 8ms);
-    }
-  };
-  for (int cycle = 0; cycle < 100; ++cycle) {
-    run_slow_source();
+// Node 0 has a twelfth of its CPU time, and a row that no other replica has.
+class TransferFromSlowCpu : public Transfer {
+ protected:
+  TransferFromSlowCpu() {
+    create_tables(1, 4 * mebibyte);
+    write_to_node(0, 0, -1);
+    run_until_moved(10s);
   }
+
+  void run_until_moved(Duration timeout) {
+    for (int cycle = 0; cycle < timeout / 100ms && !has_vote(0); ++cycle) {
+      for (const bool is_preempted : {true, false}) {
+        cluster.get_process(0).set_preempted(is_preempted);
+        simulation.run_for(is_preempted ? 92ms : 8ms);
+      }
+    }
+  }
+};
+
+TEST_F(TransferFromSlowCpu, RequestsNoFileFromTheSource) {
   const std::uint64_t sent_bytes = count_sent_bytes(0);
   begin_move(0, 0);
-  for (int cycle = 0; cycle < 30 && !has_vote(0); ++cycle) {
-    run_slow_source();
-  }
+  run_until_moved(3s);
   EXPECT_TRUE(has_vote(0));
   EXPECT_LT(count_sent_bytes(0) - sent_bytes, tablet_bytes / 20);
+  verify_destination(0);
+}
+
+TEST_F(TransferFromSlowCpu, ComparesRowsWithoutWaitingForTheBackgroundWorkOfTheSource) {
+  server::Shard& source = cluster.get_shard(read_tablet(0).replicas[find_slot(0, 0)]);
+  TaskGroup busy_tasks(source.runtime.executor, SchedulingClass::streaming);
+  simulation.set_step_duration(2us);
+  for (int count = 0; count < 100'000; ++count) {
+    busy_tasks.spawn([&]() -> Task<> {
+      while (!busy_tasks.get_stop_token().stop_requested()) {
+        co_await yield();
+      }
+    });
+  }
+  SyncPoints& sync_points = cluster.get_shard(destination).runtime.sync_points;
+  sync_points.hold("replica.incoming.before_request_handoff");
+  begin_move(0, 0);
+  run_until_moved(3s);
+  EXPECT_EQ(sync_points.get_held_count("replica.incoming.before_request_handoff"), 1);
+  simulation.set_step_duration({});
+  cluster.run_on_shard(source, [&](server::Shard&) { return busy_tasks.close(); });
+  sync_points.release_all();
   verify_destination(0);
 }
 

@@ -61,6 +61,7 @@ Task<Result<>> compare_with_source(const ReplicaContext& shard, const PullOption
       .compaction = table ? table->schema.options.compaction : CompactionOptions{},
       .repaired_version = pull.repaired_version,
       .purge_horizon = pull.purge_horizon,
+      .scheduling_class = pull.scheduling_class,
       .stop = pull.stop,
       .min_scan_bytes = min_scanned_bytes,
       .local_replica = replica};
@@ -334,6 +335,11 @@ Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord&
                         .purge_horizon = tablet.purge_horizon,
                         .stop = stop,
                         .scheduler = &fetcher_.get_receiver().scheduler};
+    // The background share of such a source would take seconds for each page, during which it also forwards
+    // every write. The other replicas form the quorum of a move, which a rebuild cannot count on.
+    if (fetcher_.get_kind() == TransferKind::move && voters_[voter.incarnation].is_short_of_cpu) {
+      options.scheduling_class = SchedulingClass::foreground;
+    }
     const auto get_position = [&] {
       return std::tuple(comparison.last_token, range_index, progress.position);
     };
