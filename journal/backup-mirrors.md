@@ -21,6 +21,8 @@ The exchange with the spare capture follows 10 s after the last release. The fet
 
 **A race.** The destination could hand the mirror back to the source just before the release arrives. So the release names the source's adoption number, which now changes before an adoption's pins are written too.
 
+**A mistake.** The copy of a compacted file is stranded on its new holder too, and the first version mirrored it back to the node that had sent it. A capture's own node now gets no mirror.
+
 **Cost.** A cluster of format version 4 no longer mirrors. A derived capture has the duplicates of its few distinct files.
 
 **Tests.** `CaptureMirrors.*` in `backup_test` lose each node in turn after one and two slow sources, a restart of all nodes and an outage of the store, and restore rows that no single capture has.

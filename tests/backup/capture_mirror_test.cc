@@ -36,15 +36,19 @@ class CaptureMirrors : public testing::TestWithParam<std::size_t> {
     }
   }
 
+  [[nodiscard]] std::size_t find_slot(const topology::TabletRecord& tablet, std::size_t node_index) {
+    return std::ranges::find(tablet.replicas, cluster.get_node_id(node_index),
+                             &topology::ReplicaLocation::node) -
+           tablet.replicas.begin();
+  }
+
   // To the empty node of its rack. Returns 3 s after the moves.
   void move_from_slow_node(std::size_t node_index) {
     const std::string host = BackupCluster::get_host(node_index);
     cluster.get_simulation().set_link_bandwidth(host, 80'000);
     const std::size_t copy_count = cluster.count_hits("replica.incoming.adopted_other_voter");
     for (const auto& tablet : cluster.list_tablets(schema.id) | std::views::take(moved_tablet_count)) {
-      const auto replica = std::ranges::find(tablet.replicas, cluster.get_node_id(node_index),
-                                             &topology::ReplicaLocation::node);
-      cluster.begin_move(schema.id, tablet.range, replica - tablet.replicas.begin(), node_index + 3);
+      cluster.begin_move(schema.id, tablet.range, find_slot(tablet, node_index), node_index + 3);
     }
     ASSERT_TRUE(cluster.run_until_converged());
     ASSERT_GT(cluster.count_hits("replica.incoming.adopted_other_voter"), copy_count);
@@ -120,6 +124,24 @@ TEST_P(CaptureMirrors, NeedNoStateOfTheFormerLeader) {
   cluster.get_simulation().run_for(10s);
   move_from_slow_node(2);
   EXPECT_EQ(get_held_bytes(1) + get_held_bytes(2), 0);
+  finish_backup();
+}
+
+TEST_P(CaptureMirrors, DoNotReturnACopyToTheNodeThatHasCompactedIt) {
+  start_backup(/*is_repaired=*/false);
+  {
+    storage::SpaceReservation filler(cluster.get_shard(4).storage->get_budget(),
+                                     storage::SpacePriority::committed);
+    require(filler.grow(8 * mebibyte));
+    cluster.update_cluster(
+        [](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = false; });
+    const topology::TabletRecord tablet = cluster.list_tablets(schema.id).front();
+    cluster.flush_all_replicas();
+    cluster.compact_replica(tablet, find_slot(tablet, 1));
+    cluster.get_simulation().run_for(20s);
+    EXPECT_GT(get_held_bytes(4), 0);
+    EXPECT_EQ(cluster.count_hits("backup.captures_mirrored"), 0);
+  }
   finish_backup();
 }
 

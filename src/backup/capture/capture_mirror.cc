@@ -128,6 +128,9 @@ std::optional<CaptureMirror::StrandedRange> CaptureMirror::find_range(ShardKey h
       !replicas_by_rack.contains(rack) || replicas_by_rack[rack] == holder) {
     return std::nullopt;
   }
+  if (replicas_by_rack[rack].first == captures_by_rack[rack]->node) {
+    return std::nullopt;  // That node has copied the files to the holder, to free its own disk.
+  }
   StrandedRange range{{group->table_index, group->spare.range},
                       holder,
                       {*captures_by_rack.extract(rack).mapped()},
