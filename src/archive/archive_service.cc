@@ -278,6 +278,10 @@ void ArchiveService::refuse_client_writes() {
   }
 }
 
+bool ArchiveService::is_fenced() const {
+  return implementation_->stream && implementation_->stream->shipper->is_fenced();
+}
+
 Task<> ArchiveService::upload_last_writes() {
   Implementation& service = *implementation_;
   service.subscription.reset();

@@ -33,6 +33,7 @@ class ArchiveService {
   Task<bool> find_fence_request(std::stop_token stop);
   // Until the continuous backup is disabled.
   void refuse_client_writes();
+  [[nodiscard]] bool is_fenced() const;
   // REQUIRES: RpcNode::close() has completed.
   Task<> upload_last_writes();
   // On the last node that shuts down, publishes the end of the stream.

@@ -35,6 +35,7 @@ class SegmentShipper final : public replica::WriteObserver {
   // Returns false if `stop` is requested before the report of the previous process is consumed.
   Task<bool> wait_for_previous_report(std::stop_token stop);
   void refuse_client_writes() { is_fenced_ = true; }
+  [[nodiscard]] bool is_fenced() const { return is_fenced_; }
 
   [[nodiscard]] Result<> check_write(messages::WriteOrigin origin) const override;
   void begin_writes(TimePoint receive_time) override;

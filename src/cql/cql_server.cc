@@ -117,6 +117,10 @@ void CqlServer::limit_serving_shards(std::size_t shard_count) {
   state_->max_serving_shard_count = shard_count;
 }
 
+void CqlServer::set_fence_check(std::function<bool()> has_local_fence) {
+  state_->shard.services.has_local_fence = std::move(has_local_fence);
+}
+
 void CqlServer::start_schema_completion(const topology::LeaderElection& election) {
   TaskGroup& tasks = state_->schema_publisher.get_tasks();
   tasks.spawn(complete_schema_changes(state_->shard.services, election, tasks.get_stop_token()));

@@ -48,6 +48,8 @@ class CqlServer {
   Result<> listen();
   // Later connections go only to the first `shard_count` shards. Call it on the shard that listens.
   void limit_serving_shards(std::size_t shard_count);
+  // `has_local_fence` tells whether this shard knows of a fence, which the cluster record may still lack.
+  void set_fence_check(std::function<bool()> has_local_fence);
   // Runs complete_schema_changes() until close(). One shard calls this.
   void start_schema_completion(const topology::LeaderElection& election);
   // Stops accepting, answers the requests in flight, and closes the connections.

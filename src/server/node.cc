@@ -288,6 +288,7 @@ Task<Result<>> Node::create_services() {
     shard.cql = std::make_unique<cql::CqlServer>(runtime, *shard.catalog, *shard.coordinator, *shard.rpc,
                                                  prepared_statements_, memory_limits,
                                                  create_flush_backlog_check(*shard.storage, shards_.size()));
+    shard.cql->set_fence_check([&shard] { return shard.archive->is_fenced(); });
     shard.admin = std::make_unique<admin::ShardService>(
         *shard.storage, *shard.replicas, *shard.backup, shard.cql->get_statistics(),
         shard.cql->get_request_statistics(), runtime.cluster_clock, *shard.rpc);

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/replay/fence_request.h"
 #include "simulation/simulation.h"
 #include "tests/support/test_table.h"
 
@@ -27,7 +28,7 @@ class ListedStore final : public ObjectStore {
   }
   Task<Result<std::uint64_t>> get_object_size(std::string, std::stop_token) override { co_return 0; }
   Task<Result<>> put_object(std::string, std::uint64_t, ChunkSource, std::stop_token) override {
-    co_return {};
+    co_return put_result;
   }
   Task<Result<>> sync_objects(std::string, std::stop_token) override { co_return {}; }
   Task<Result<>> delete_object(std::string, std::stop_token) override { co_return {}; }
@@ -35,6 +36,7 @@ class ListedStore final : public ObjectStore {
 
   std::set<std::string> keys;
   std::set<std::string> once_omitted_keys;
+  Result<> put_result;
 };
 
 class StreamReader : public testing::Test {
@@ -79,6 +81,21 @@ TEST_F(StreamReader, IgnoresTheObjectThatStandsForADirectory) {
   const auto streams = simulation.run(simulation.get_executor(), [&] { return list_streams(store, {}); });
   ASSERT_TRUE(streams) << streams.error().message;
   EXPECT_EQ(streams->size(), 0);
+}
+
+TEST(FenceRequest, GivesUpOnAStoreThatStaysUnavailableForWrites) {
+  simulation::Simulation simulation(1);
+  ListedStore store;
+  store.put_result = make_error(ErrorCode::unavailable, "HTTP 507");
+  FenceRequest fence;
+  const auto send_at = [&](Duration time) {
+    return simulation.run(simulation.get_executor(),
+                          [&] { return fence.send(store, {}, TimePoint(time), {}); });
+  };
+  EXPECT_FALSE(send_at(0s));
+  EXPECT_FALSE(send_at(10s));
+  EXPECT_TRUE(send_at(20s));
+  EXPECT_THAT(fence.get_failure_cause(), testing::HasSubstr("HTTP 507"));
 }
 
 }  // namespace

@@ -249,6 +249,8 @@ TEST_F(Promotion, FencesThePrimaryUntilItsContinuousBackupIsDisabled) {
                 cql::FailsWithCql(cql::CqlErrorCode::invalid, "is fenced"));
   }
   EXPECT_THAT(try_statement(primary, "SELECT * FROM test_rf3.events").value_or(""), HasSubstr("Stale read"));
+  EXPECT_THAT(get_error_message(start_recovery(primary, std::nullopt, {.target_keyspace = "other"})),
+              HasSubstr("is fenced"));
   primary.set_store_down(true);
   primary.restart_node(0);
   EXPECT_FALSE(try_statement(primary, insert));
@@ -297,6 +299,8 @@ TEST_F(Promotion, FencesAStoppedPrimaryBeforeItsFirstWrite) {
   expect_lossless_promotion();
   restart_primary_nodes();
   EXPECT_FALSE(try_write_through(0));
+  EXPECT_THAT(try_statement(primary, "CREATE TABLE test_rf3.later (p int PRIMARY KEY)"),
+              cql::FailsWithCql(cql::CqlErrorCode::invalid, "is fenced"));
   primary.run_for(30s);
   EXPECT_THAT(try_statement(primary, insert), cql::FailsWithCql(cql::CqlErrorCode::invalid, "is fenced"));
 }
@@ -315,7 +319,9 @@ TEST_F(Promotion, FencesALostPrimaryThatReturns) {
   for (std::size_t index = 0; index < 3; ++index) {
     primary.crash_node(index);
   }
-  EXPECT_EQ(promote({.accepts_data_loss = true}).state, StandbyState::promoted);
+  const StandbyRecord record = promote({.accepts_data_loss = true});
+  EXPECT_EQ(record.state, StandbyState::promoted);
+  EXPECT_THAT(record.message, HasSubstr("has not confirmed its fence, so stop it"));
   restart_primary_nodes();
   EXPECT_FALSE(try_write_through(0));
 }
@@ -328,6 +334,7 @@ TEST_F(Promotion, FencesAPrimaryThatHasLostItsEtcd) {
   EXPECT_EQ(promote({.accepts_data_loss = true}).state, StandbyState::promoted);
   primary.run_for(11s);
   EXPECT_FALSE(try_write_through(0));
+  EXPECT_THAT(try_statement(primary, "SELECT * FROM test_rf3.events").value_or(""), HasSubstr("Stale read"));
 }
 
 TEST_F(Promotion, DoesNotFenceAPrimaryThatTakesWrites) {
@@ -338,6 +345,11 @@ TEST_F(Promotion, DoesNotFenceAPrimaryThatTakesWrites) {
   EXPECT_THAT(record.message, HasSubstr("not fenced"));
   primary.run_for(10s);
   EXPECT_TRUE(try_statement(primary, insert));
+}
+
+TEST_F(Promotion, ByForceSaysThatItHasSetNoFence) {
+  start_standby();
+  EXPECT_THAT(promote({.is_forced = true}).message, HasSubstr("not fenced"));
 }
 
 TEST_F(Promotion, SaysThatAStandbyWithoutWriteAccessHasSetNoFence) {

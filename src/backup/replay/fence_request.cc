@@ -1,11 +1,17 @@
 #include "backup/replay/fence_request.h"
 
+#include "runtime/condition.h"
+#include "runtime/stop_scope.h"
+
 namespace tabletdb::backup {
 
 namespace {
 
 // A store that answers reads and refuses the request for this long is read-only for this cluster.
 constexpr Duration read_only_store_timeout = 3s;
+// The same for the errors that can also be those of an overloaded store.
+constexpr Duration failing_store_timeout = 20s;
+constexpr Duration fence_write_timeout = 5s;
 
 }  // namespace
 
@@ -19,13 +25,18 @@ Task<Result<>> FenceRequest::send(ObjectStore& store, StreamId stream, TimePoint
     failure_cause_ = "its format version is below 5";
     co_return {};
   }
-  const Result<> result = co_await write_compressed_object(store, get_fence_request_key(stream), {}, stop);
+  Executor& executor = *(co_await get_task_context()).executor;
+  const StopScope scope(executor, stop, executor.get_deadline(fence_write_timeout));
+  const Result<> result =
+      co_await write_compressed_object(store, get_fence_request_key(stream), {}, scope.get_token());
+  CO_RETURN_IF_ERROR(check_stop(stop));
   if (result) {
     send_time_ = now;
     co_return {};
   }
   first_refusal_time_ = first_refusal_time_.value_or(now);
-  if (result.error().code != ErrorCode::io || now < *first_refusal_time_ + read_only_store_timeout) {
+  if (now < *first_refusal_time_ +
+                (result.error().code == ErrorCode::io ? read_only_store_timeout : failing_store_timeout)) {
     co_return result;
   }
   failure_cause_ = fmt::format("the standby cannot write to the store: {}", result.error());

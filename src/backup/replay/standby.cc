@@ -33,6 +33,11 @@ Task<Result<>> check_restore_has_ended(BackupContext& context, BackupId id, std:
 }  // namespace
 
 Result<> check_role_allows_restore(const topology::Topology& topology, const JobRecord& job) {
+  if (topology.get_cluster().is_fenced) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cluster is fenced, because its standby was promoted, so it restores nothing until "
+                      "`tabletdb backup continuous disable`");
+  }
   if (starts_standby(job)) {
     if (is_following(topology.get_cluster().standby)) {
       return make_error(ErrorCode::already_exists, "the cluster is already a standby of {}",
@@ -129,7 +134,9 @@ Task<Result<StandbyRecord>> promote_standby(BackupContext& context, PromotionPol
     }
     const bool replays_rest = !request.is_forced && standby.replayed_time;
     standby.state = replays_rest ? StandbyState::promoting : StandbyState::promoted;
-    standby.message = replays_rest ? "" : "the promotion has not replayed the rest of the continuous backup";
+    standby.message = replays_rest ? ""
+                                   : "the promotion has not replayed the rest of the continuous backup; the "
+                                     "old primary is not fenced, so stop it";
     standby.accepts_data_loss |= request.accepts_data_loss;
     return {};
   };

@@ -194,6 +194,8 @@ class StandbyFollower {
         next.message +=
             fmt::format("{}the old primary is not fenced, so stop it{}{}", verdict->empty() ? "" : "; ",
                         fence_failure.empty() ? "" : ": ", fence_failure);
+      } else if (!verdict->empty()) {
+        next.message += "; the old primary has not confirmed its fence, so stop it";
       }
     } else {
       refuse_promotion(

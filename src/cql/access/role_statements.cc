@@ -24,12 +24,6 @@ std::unexpected<CqlError> map_error(Error error) {
 CqlResult<> edit_roles(topology::ClusterRecord& cluster,
                        const std::function<void(topology::ClusterRecord&)>& edit) {
   return catch_cql_error([&] {
-    // The promoted cluster would keep a right that is revoked here.
-    if (cluster.is_fenced) {
-      throw_invalid(
-          "This cluster is fenced, because its standby was promoted. It refuses changes of roles until "
-          "`tabletdb backup continuous disable`");
-    }
     const std::size_t previous_bytes = encode(cluster.roles).size();
     edit(cluster);
     if (encode(cluster.roles).size() > std::max(previous_bytes, max_encoded_role_bytes)) {
@@ -65,7 +59,15 @@ Task<CqlResult<>> commit_role_edit(const CommitGuard& guard,
                                    std::function<void(topology::ClusterRecord&)> edit) {
   CqlResult<> edited;
   const auto update = [&](topology::ClusterRecord& cluster) {
-    edited = edit_roles(cluster, edit);
+    edited = edit_roles(cluster, [&](topology::ClusterRecord& record) {
+      // The promoted cluster would keep a right that is revoked here.
+      if (record.is_fenced || guard.get_services().is_fenced()) {
+        throw_invalid(
+            "This cluster is fenced, because its standby was promoted. It refuses changes of roles until "
+            "`tabletdb backup continuous disable`");
+      }
+      edit(record);
+    });
     return edited.transform_error([](const CqlError&) { return Error{ErrorCode::invalid_argument}; });
   };
   const Result<> committed = co_await guard.get_services().catalog.update_cluster(update, {});

@@ -39,7 +39,11 @@ struct ShardServices {
   const SystemTables& system_tables;
   PasswordHasher* password_hasher = nullptr;  // Null without authentication.
   ChallengeRegistry* challenges = nullptr;    // Of the node. Set before the first connection.
+  std::function<bool()> has_local_fence;      // See CqlServer::set_fence_check(). Can be empty.
 
+  [[nodiscard]] bool is_fenced() const {
+    return get_cluster().is_fenced || (has_local_fence && has_local_fence());
+  }
   // Both are valid until the next suspension.
   [[nodiscard]] const topology::ClusterRecord& get_cluster() const {
     return catalog.get_view().get_snapshot()->get_cluster();

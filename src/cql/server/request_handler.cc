@@ -303,9 +303,9 @@ Task<CqlResult<Response>> RequestHandler::log_in(const LoginRequest& request) {
 }
 
 CqlResult<> RequestHandler::authorize_statement(const Statement& statement) const {
-  if (const topology::ClusterRecord& cluster = shard_.services.get_cluster(); cluster.is_standby()) {
+  if (shard_.services.get_cluster().is_standby()) {
     RETURN_IF_ERROR(check_allowed_on_standby(statement.required_permissions));
-  } else if (cluster.is_fenced) {
+  } else if (shard_.services.is_fenced()) {
     RETURN_IF_ERROR(check_allowed_when_fenced(statement.required_permissions));
   }
   return principal_
@@ -345,13 +345,14 @@ Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& re
     if (const topology::ClusterRecord& cluster = shard_.services.get_cluster();
         cluster.is_standby() && !statement->required_permissions.empty()) {
       set_warning(*response, describe_stale_read(*cluster.standby));
-    } else if (cluster.is_fenced && !check_allowed_when_fenced(statement->required_permissions)) {
-      // No replica checks a schema change, so it can have been committed after the fence.
-      const Error error{ErrorCode::timeout,
-                        "the cluster was fenced during the statement, so its promoted "
-                        "standby may lack the change"};
-      co_return std::unexpected(map_write_error({error, request.options.consistency}, WriteType::simple));
-    } else if (cluster.is_fenced && !statement->required_permissions.empty()) {
+    } else if (shard_.services.is_fenced() && !statement->required_permissions.empty()) {
+      if (!check_allowed_when_fenced(statement->required_permissions)) {
+        // No replica checks a schema change, so it can have been committed after the fence.
+        const Error error{ErrorCode::timeout,
+                          "the cluster was fenced during the statement, so its promoted "
+                          "standby may lack the change"};
+        co_return std::unexpected(map_write_error({error, request.options.consistency}, WriteType::simple));
+      }
       set_warning(*response, "Stale read: this cluster is fenced, because its standby was promoted");
     }
   }
