@@ -238,12 +238,22 @@ TEST_F(LateCapture, IsDiscardedInFavorOfThePinsOfANodeThatReturns) {
 
 TEST_F(LateCapture, IsDiscardedInFavorOfASpareCaptureWhoseNodeStopsAfterTheLoss) {
   const std::size_t node_index = cluster.get_node_index(replicas[2].node);
+  // Another node becomes the leader.
+  cluster.crash_node(node_index);
+  cluster.get_simulation().run_for(4s);
+  cluster.restart_node(node_index);
+  cluster.get_simulation().run_for(2s);
+  const std::string spare_file =
+      fmt::to_string(cluster.get_shard(replicas[2]).storage->get_durable_pins().list_pins().at(0).file.id);
+  cluster.get_store_disk().set_fault_hook([&](std::string_view, const std::string& path) -> Result<> {
+    return path.contains(spare_file) ? make_error(ErrorCode::io, "injected") : Result<>();
+  });
   delete_partition(7);
   cluster.release_pins(cluster.get_shard(replicas[1]));
   cluster.set_upload_rate(0);
-  ASSERT_TRUE(
-      cluster.get_simulation().run_until([&] { return cluster.count_hits("backup.captures_lost") > 0; }));
+  cluster.run_until([&] { return cluster.count_hits("backup.captures_lost") > 0; }, "the loss is found");
   cluster.crash_node(node_index);
+  cluster.get_store_disk().set_fault_hook({});
   cluster.get_simulation().run_for(5min);
   cluster.restart_node(node_index);
   cluster.expect_complete(backup);
