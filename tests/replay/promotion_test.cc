@@ -321,7 +321,7 @@ TEST_F(Promotion, FencesALostPrimaryThatReturns) {
   }
   const StandbyRecord record = promote({.accepts_data_loss = true});
   EXPECT_EQ(record.state, StandbyState::promoted);
-  EXPECT_THAT(record.message, HasSubstr("has not confirmed its fence, so stop it"));
+  EXPECT_THAT(record.message, HasSubstr("not fenced until it reads the request"));
   restart_primary_nodes();
   EXPECT_FALSE(try_write_through(0));
 }

@@ -195,7 +195,7 @@ class StandbyFollower {
             fmt::format("{}the old primary is not fenced, so stop it{}{}", verdict->empty() ? "" : "; ",
                         fence_failure.empty() ? "" : ": ", fence_failure);
       } else if (!verdict->empty()) {
-        next.message += "; the old primary has not confirmed its fence, so stop it";
+        next.message += "; the old primary is not fenced until it reads the request, so stop it";
       }
     } else {
       refuse_promotion(
