@@ -219,6 +219,9 @@ The last variant with 400 µs to 2 ms, also beside scans, only moved along the s
 
 Neither gains much alone. In another trial the waiting responses alone cut the system calls from 29 to 25%, and left the share at 0.14, since the limit held it there.
 
+Whole runs of `backfill`, with every row read back, exist only for an earlier variant with 1 MiB: a goodput of 0.53 and 0.47, against 0.47 and 0.42 for `b12bf5ae`, without a failed live request. The machine was noisy.
+That variant raised the live p99 before the shedding from about 9 to 12-16 ms, which is why the value is 384 KiB. **The final value has only the paired trials,** and none beside scans, where 1 MiB gained nothing.
+
 The search for expired waiters took 1.0 to 1.3% of the samples, with 4,000 waiters every 20 ms. It now runs only when the earliest deadline has passed.
 
 ## What remains

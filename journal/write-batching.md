@@ -206,7 +206,7 @@ The replica could report its own time instead, which is exact, but needs a new f
 | 2 ms | 9.8 | 9.8 | 0.55; 0.55 | 110; 127 |
 | 10 ms | 32.8 | 33.0 | 0.19; 0.19 | 94; 86 |
 
-In those trials the local replica had no window on a long network either, which explains the CPU time at 1 and 2 ms. Its timeout now follows the round trip of the quorum.
+In those trials the local replica had no window on a long network either, which explains the CPU time at 1 and 2 ms. Its timeout now follows the round trip of the quorum; that was not timed. Nor was the rule run on 24 nodes.
 
 **Cost.** On a short network, an idle shard again spends the CPU time and the packets that the window had saved. [The packets of a write](write-packets.md) counts those on a long one.
 
