@@ -405,7 +405,7 @@ TEST_F(Transfer, ReadsEachBlockOnceFromTheDiskOfTheSource) {
   measure_transfers(1);
   const DiskStatistics statistics = cluster.get_shard(0).runtime.disk_scheduler.get_statistics();
   const DiskCost cost = statistics.classes[std::to_underlying(SchedulingClass::streaming)].cost;
-  EXPECT_NEAR(cost.bytes, tablet_bytes, tablet_bytes / 20);
+  EXPECT_NEAR(cost.bytes, tablet_bytes, 0.05 * tablet_bytes);
   EXPECT_LT(cost.operations, 3 * tablet_bytes / replica::max_transfer_read_bytes);
   verify_destination(0);
 }
