@@ -49,4 +49,22 @@ The rest is flat: no function of the server has over 2%.
 
 ## Gain
 
-Single runs without a read-back: 4.56 times the floor before, 4.32 and 3.97 with the first change, and 3.34 with both.
+Alternately, on a machine with a load average of 40, without a read-back, which takes three times as long as the rest of a run. No request failed.
+
+| | Before | Direct reads | And change 2 |
+|---|---|---|---|
+| `dense`: time over the floor | 5.31, 4.48, 5.79 | 4.38, 4.46, 4.47 | 4.29, 5.03, 4.24 |
+| Its write p99 in the median second, ms | 32, 22, 27 | 24, 24, 22 | 25, 29, 28 |
+| The transfer alone: time over the floor | 2.49, 2.31, 2.54 | 2.58, 2.64, 2.54 | 2.04, 2.31, 2.26 |
+| Its CPU seconds at the source | 2.1, 1.9, 2.1 | 1.7, 1.7, 1.8 | 1.6, 1.6, 1.6 |
+| At the new node | 2.3, 2.1, 2.3 | 2.4, 2.4, 2.4 | 1.8, 2.0, 1.9 |
+
+"The transfer alone" is `--shard-mib 1024 --replicas-per-core 117 --load-fraction 0.1 --no-splits`, which moves 4,400 files. So each change shows at the node that it is for, and the second is within the noise of `dense` itself.
+In a quieter hour, single runs of `dense` took 4.56 times the floor before, 4.32 and 3.97 with direct reads, and 3.34 with both.
+
+The cost is up to 8 MiB of buffers on each source shard, outside its memory budget.
+
+## What stands in the way
+
+**The target of 2 is missed.** The new node still spends 430 µs on a file, of which the kernel's create, write, sync and rename are about 280. That is 3.8 s for `dense`, on a core of which clients and splits
+take over a third, so nothing below about 2.7 times the floor is possible with one inode for each SSTable. The source's core is full too, because its clients use any spare time for smaller batches.

@@ -38,15 +38,20 @@ In `BackgroundThrottleTest`: `StopsReportingAConstantLatencyWithoutBeingThrottle
 
 ## Gain
 
-Alternately with the old rules, with every row read back. The oldest window expired before the event in all runs.
+Three runs each, alternately, on a busy machine. No request failed. Five runs read back all 158 million rows. The read-back of the last one with the old rules failed, after its nodes had been given idle CPU priority:
+they lost the cluster time. The oldest window expired before the event in all runs, which the model reports as `missed_expiry`.
 
 | | Old rules | New rules |
 |---|---|---|
-| Relief over the floor of 8.4 s | 4.67 | 2.36 |
-| The new node was throttled, s | 38 | 5.9 |
-| Write p99 of the worst second, over the worst steady one | 1.53 | 1.04 |
+| Relief over the floor of 8.4 s | 4.67, 3.94, 3.08 | 2.36, 2.21, 2.42 |
+| The new node was throttled, s | 38, 31, 15 | 5.9, 2.0, 6.1 |
+| Write p99 of the worst second, over the worst steady one | 1.53, 1.13, 1.13 | 1.04, 1.12, 1.01 |
+
+The cost: a real overload that lasts raises a coordinator's threshold even if that shard is not throttled itself, as it did before on one that was. `CpuShortage.*` passes unchanged.
 
 ## What stands in the way
 
 - With round trips of 50 ms, the boot takes 3 s and the receive window another 2 to 3 s to open. Neither grows with the data.
 - A new node starts with a threshold of 50 ms, so on such a network it can be throttled for its first 6 s.
+- Afterwards the link is 60 to 70% full. The shard often has no request to send, because each of its four or five moves spends round trips on its snapshots and its handoff. A shard of the large run needs a fifth of this rate.
+- At full size the boot (3.5 s of a floor of 24) and the clients' share of the link (about a sixth) alone come to 1.35 times the floor.
