@@ -33,8 +33,9 @@ Task<std::uint64_t> measure_metadata_bytes(FileSystem& file_system, std::string 
 Task<> monitor_free_space(FileSystem& file_system, std::string data_directory, storage::DiskBudget& budget,
                           std::stop_token stop) {
   do {
+    const std::uint64_t stored_bytes = budget.get_stored_bytes();
     if (const auto space = co_await file_system.get_space(data_directory)) {
-      budget.set_available_bytes(space->available_bytes);
+      budget.set_available_bytes(space->available_bytes, stored_bytes);
     }
   } while (co_await sleep_for(free_space_poll_interval, stop));
 }

@@ -1,7 +1,10 @@
 #include <thread>
 
+#include <xxhash.h>
+
 #include "storage/files/file_registry.h"
 #include "storage/space/space_queue.h"
+#include "storage/write/received_files.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {
@@ -50,6 +53,15 @@ TEST(DiskBudget, LimitsFollowTheAvailableSpace) {
   budget.set_available_bytes(30'000);
   EXPECT_EQ(budget.get_limit_bytes(SpacePriority::write), 48'000);
   budget.set_available_bytes(UINT64_MAX);
+  EXPECT_EQ(budget.get_limit_bytes(SpacePriority::write), 96'000);
+}
+
+TEST(DiskBudget, ADeletionDuringTheMeasurementOfTheAvailableSpaceLowersNoLimit) {
+  DiskBudget budget(100'000);
+  DiskBudget::Charge charge = budget.add_charge({.allocated_bytes = 20'000});
+  const std::uint64_t stored_bytes = budget.get_stored_bytes();
+  charge.reset();
+  budget.set_available_bytes(80'000, stored_bytes);
   EXPECT_EQ(budget.get_limit_bytes(SpacePriority::write), 96'000);
 }
 
@@ -264,6 +276,35 @@ TEST(DiskSpace, TheOutputOfAFailedCompactionIsNotRetainedWhileItIsDeleted) {
   node.run_for(1s);
   EXPECT_EQ(budget.get_retained_bytes(), budget.get_used_bytes());
   EXPECT_TRUE(node.has_consistent_space());
+}
+
+TEST(DiskSpace, UnfinishedFilesCountOnceOnAFileSystemOfTheCapacitysSize) {
+  TestNode node;
+  DiskBudget& budget = node.get_budget();
+  const std::uint64_t limit_bytes = budget.get_limit_bytes(SpacePriority::write);
+  const auto expect_exact_accounting = [&] {
+    EXPECT_EQ(budget.get_stored_bytes(), node.get_disk().get_used_bytes());
+    budget.set_available_bytes(budget.get_capacity_bytes() - node.get_disk().get_used_bytes());
+    EXPECT_EQ(budget.get_limit_bytes(SpacePriority::write), limit_bytes);
+  };
+  const Bytes contents(4 * mebibyte, 'x');
+  for (const bool is_finished : {false, true}) {
+    const FileInfo info{.id = FileId::generate(node.get_random()),
+                        .size_bytes = contents.size(),
+                        .checksum = XXH3_64bits(contents.data(), contents.size())};
+    auto file =
+        get_value(node.run(node.get_storage().get_received_files().take_file(info, SpacePriority::recovery)));
+    expect_exact_accounting();
+    get_value(node.run(file->append(contents)));
+    expect_exact_accounting();
+    if (is_finished) {
+      get_value(node.run(file->finish()));
+      expect_exact_accounting();
+    }
+    file.reset();
+    node.run_for(1s);
+    expect_exact_accounting();
+  }
 }
 
 // One shard of the demo: 90% full, two thirds pinned, and throttled major and split compactions under load.

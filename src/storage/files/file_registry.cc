@@ -132,8 +132,7 @@ std::string FileRegistry::get_path(const RegistryEntry& entry) const {
 
 RegistryEntry& FileRegistry::get_or_add_entry(const FileInfo& info) {
   RegistryEntry& entry =
-      entries_.try_emplace(info.id, *this, info, SpaceReservation(budget_, SpacePriority::committed))
-          .first->second;
+      entries_.try_emplace(info.id, *this, info, SpaceReservation::create_for_file(budget_)).first->second;
   update_space_usage(entry);
   return entry;
 }

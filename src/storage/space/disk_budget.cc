@@ -18,6 +18,7 @@ namespace tabletdb::storage {
 SpaceReservation::SpaceReservation(SpaceReservation&& other) noexcept
     : budget_(other.budget_),
       priority_(other.priority_),
+      is_file_(other.is_file_),
       is_working_space_(other.is_working_space_),
       bytes_(std::exchange(other.bytes_, 0)),
       working_bytes_(std::exchange(other.working_bytes_, 0)) {}
@@ -25,10 +26,24 @@ SpaceReservation::SpaceReservation(SpaceReservation&& other) noexcept
 SpaceReservation& SpaceReservation::operator=(SpaceReservation&& other) noexcept {
   std::swap(budget_, other.budget_);
   std::swap(priority_, other.priority_);
+  std::swap(is_file_, other.is_file_);
   std::swap(is_working_space_, other.is_working_space_);
   std::swap(bytes_, other.bytes_);
   std::swap(working_bytes_, other.working_bytes_);
   return *this;
+}
+
+SpaceReservation SpaceReservation::create_for_file(DiskBudget& budget) {
+  SpaceReservation space(budget, SpacePriority::committed);
+  space.is_file_ = true;
+  return space;
+}
+
+std::uint64_t SpaceReservation::set_bytes(std::uint64_t bytes) {
+  if (is_file_) {
+    budget_->unfinished_file_bytes_ += bytes - bytes_;
+  }
+  return std::exchange(bytes_, bytes);
 }
 
 Result<> SpaceReservation::grow(std::uint64_t bytes) {
@@ -62,8 +77,8 @@ Result<> SpaceReservation::take_from(SpaceReservation& source, std::uint64_t byt
   if (bytes > source.bytes_) {
     RETURN_IF_ERROR(source.grow(bytes - source.bytes_));
   }
-  source.bytes_ -= bytes;
-  bytes_ += bytes;
+  source.set_bytes(source.bytes_ - bytes);
+  set_bytes(bytes_ + bytes);
   return {};
 }
 
@@ -71,7 +86,7 @@ void SpaceReservation::release() {
   if (bytes_ == 0 && working_bytes_ == 0) {
     return;
   }
-  budget_->used_bytes_ -= std::exchange(bytes_, 0);
+  budget_->used_bytes_ -= set_bytes(0);
   shrink_working_space(working_bytes_);
 }
 
@@ -148,9 +163,14 @@ bool DiskBudget::expects_space(TimePoint now) const {
          borrowed_bytes_ + pinned_bytes_ > 0 || used_reserve_bytes_ > scale_capacity(reserve_basis_points);
 }
 
-void DiskBudget::set_available_bytes(std::uint64_t available_bytes) {
+std::uint64_t DiskBudget::get_stored_bytes() const {
+  return unfinished_file_bytes_ + charges_->get_charged_bytes();
+}
+
+void DiskBudget::set_available_bytes(std::uint64_t available_bytes, std::uint64_t earlier_stored_bytes) {
+  const std::uint64_t stored_bytes = std::max(get_stored_bytes(), earlier_stored_bytes);
   effective_capacity_bytes_ =
-      std::min(capacity_bytes_, charges_->get_charged_bytes() + std::min(available_bytes, capacity_bytes_));
+      std::min(capacity_bytes_, stored_bytes + std::min(available_bytes, capacity_bytes_));
   queue_->notify_waiters();
 }
 
@@ -195,7 +215,7 @@ bool DiskBudget::try_grow(SpaceReservation& space, std::uint64_t bytes, std::uin
       return false;
     }
   } while (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes + bytes));
-  space.bytes_ += bytes;
+  space.set_bytes(space.bytes_ + bytes);
   space.working_bytes_ += space.is_working_space_ ? bytes : 0;
   return true;
 }
@@ -211,7 +231,7 @@ DiskBudget::Charge DiskBudget::add_charge(const ChargeKey& key) {
 }
 
 DiskBudget::Charge DiskBudget::add_charge(const ChargeKey& key, SpaceReservation& replaced) {
-  charges_->add_link(key, std::exchange(replaced.bytes_, 0));
+  charges_->add_link(key, replaced.set_bytes(0));
   queue_->notify_waiters();
   return {this, ReleaseCharge{key}};
 }

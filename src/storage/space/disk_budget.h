@@ -51,6 +51,8 @@ class SpaceReservation {
  public:
   // Starts with no bytes.
   SpaceReservation(DiskBudget& budget, SpacePriority priority) : budget_(&budget), priority_(priority) {}
+  // For the blocks that a file has on the file system before it is charged. Has no limit.
+  [[nodiscard]] static SpaceReservation create_for_file(DiskBudget& budget);
   SpaceReservation(SpaceReservation&& other) noexcept;
   SpaceReservation& operator=(SpaceReservation&& other) noexcept;
   ~SpaceReservation() { release(); }
@@ -65,7 +67,7 @@ class SpaceReservation {
   Result<> grow_for_write(std::uint64_t bytes, BytesView partition);
   // Moves `bytes` from `source`, which first grows if it has fewer.
   Result<> take_from(SpaceReservation& source, std::uint64_t bytes);
-  void merge(SpaceReservation source) { bytes_ += std::exchange(source.bytes_, 0); }
+  void merge(SpaceReservation source) { set_bytes(bytes_ + source.set_bytes(0)); }
   void release();
 
   // For working space. Takes back, up to its full size, the `bytes` of an input that has just been deleted.
@@ -79,8 +81,12 @@ class SpaceReservation {
   friend DiskBudget;
   friend SpaceQueue;
 
+  // Returns the previous bytes. The caller changes the budget's used bytes.
+  std::uint64_t set_bytes(std::uint64_t bytes);
+
   DiskBudget* budget_;
   SpacePriority priority_;
+  bool is_file_ = false;
   bool is_working_space_ = false;  // Borrowed at the priority `background`, else from the reserve.
   std::uint64_t bytes_ = 0;
   std::uint64_t working_bytes_ = 0;  // Includes what output files have taken.
@@ -135,8 +141,11 @@ class DiskBudget {
   // True if a refused write is worth retrying soon.
   [[nodiscard]] bool expects_space(TimePoint now) const;
   // Takes the measured free space of the file system, which other programs may use too. The limits shrink
-  // when it is less than the unused capacity.
-  void set_available_bytes(std::uint64_t available_bytes);
+  // when it is less than the unused capacity. `earlier_stored_bytes` is get_stored_bytes() from before the
+  // measurement, so that a file that has been deleted since does not count as another program's.
+  void set_available_bytes(std::uint64_t available_bytes, std::uint64_t earlier_stored_bytes = 0);
+  // The used bytes that are on the file system, including those of unfinished files.
+  [[nodiscard]] std::uint64_t get_stored_bytes() const;
 
   // Counts the dropped files that have durable pins, or that had one and are being deleted.
   void add_pinned_bytes(std::int64_t bytes);
@@ -160,6 +169,7 @@ class DiskBudget {
   const std::uint64_t capacity_bytes_;
   std::atomic<std::uint64_t> effective_capacity_bytes_;
   std::atomic<std::uint64_t> used_bytes_ = 0;
+  std::atomic<std::uint64_t> unfinished_file_bytes_ = 0;
   std::atomic<std::uint64_t> borrowed_bytes_ = 0;
   std::atomic<std::uint64_t> used_reserve_bytes_ = 0;
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
