@@ -23,6 +23,9 @@ The exchange with the spare capture follows 10 s after the last release. The fet
 
 **A mistake.** The copy of a compacted file is stranded on its new holder too, and the first version mirrored it back to the node that had sent it. A capture's own node now gets no mirror.
 
+**Files that are gone.** A node uploads its dropped files first, and then deletes them. The leader learns of that only from its next listing, and of a spare file never. So a mirror that needed 50 KB failed, and the next best one
+fetched 14 MB. The leader now asks the store for the files that no node could supply. A timeout no longer leads to the next best mirror either.
+
 **Cost.** A cluster of format version 4 no longer mirrors. A derived capture has the duplicates of its few distinct files.
 
 **Tests.** `CaptureMirrors.*` in `backup_test` lose each node in turn after one and two slow sources, a restart of all nodes and an outage of the store, and restore rows that no single capture has.

@@ -15,8 +15,9 @@ class CaptureMirrors : public testing::TestWithParam<std::size_t> {
  protected:
   static constexpr std::size_t moved_tablet_count = 3;
 
+  CaptureMirrors() { cluster.write_rows(schema, rows); }
+
   void start_backup(bool is_repaired) {
-    cluster.write_rows(schema, rows);
     if (is_repaired) {
       cluster.flush_all_replicas();
       require(cluster.run([&](server::Shard& shard) {
@@ -62,10 +63,14 @@ class CaptureMirrors : public testing::TestWithParam<std::size_t> {
     return cluster.get_shard(node_index).storage->get_file_registry().get_space_usage().live_bytes;
   }
 
-  JobStatus finish_backup() {
+  void remove_link_limits() {
     for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
       cluster.get_simulation().set_link_bandwidth(BackupCluster::get_host(index), gibibyte);
     }
+  }
+
+  JobStatus finish_backup() {
+    remove_link_limits();
     if (GetParam() != no_node) {
       cluster.crash_node(GetParam());
     }
@@ -142,6 +147,39 @@ TEST_P(CaptureMirrors, DoNotReturnACopyToTheNodeThatHasCompactedIt) {
     EXPECT_GT(get_held_bytes(4), 0);
     EXPECT_EQ(cluster.count_hits("backup.captures_mirrored"), 0);
   }
+  finish_backup();
+}
+
+TEST_P(CaptureMirrors, NeedNoFileThatWasUploadedAndDeleted) {
+  // The later compactions then leave the large files alone.
+  cluster.flush_all_replicas();
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(schema.id)) {
+    for (const std::size_t slot : {0, 1, 2}) {
+      cluster.compact_replica(tablet, slot);
+    }
+  }
+  start_backup(/*is_repaired=*/true);
+  std::vector<storage::DurablePin> large_pins = cluster.list_pins();
+  std::erase_if(large_pins, [](const storage::DurablePin& pin) { return pin.file.size_bytes < 50'000; });
+  cluster.get_store_disk().set_fault_hook([&](std::string_view, const std::string& path) {
+    const auto has_path = [&](const storage::DurablePin& pin) {
+      return path.contains(fmt::to_string(pin.file.id));
+    };
+    return std::ranges::any_of(large_pins, has_path) ? make_error(ErrorCode::io, "injected") : Result<>();
+  });
+  for (int flush_count = 0; flush_count < 10; ++flush_count) {
+    cluster.write_rows(schema, generate_rows(0, 200, 8));
+    cluster.flush_all_replicas();
+  }
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = false; });
+  cluster.set_upload_rate(0);
+  cluster.get_simulation().run_for(2min);
+  cluster.set_upload_rate(stalled_rate);
+  cluster.get_store_disk().set_fault_hook({});
+  move_from_slow_node(1);
+  EXPECT_EQ(get_held_bytes(1), 0);
+  EXPECT_LT(get_held_bytes(4), get_live_bytes(4) / 10);
   finish_backup();
 }
 

@@ -8,6 +8,7 @@
 #include "backup/capture/upload_monitor.h"
 #include "backup/maintenance/file_verifier.h"
 #include "backup/objects/backup_listing.h"
+#include "backup/objects/damage_marker.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::backup {
@@ -43,7 +44,8 @@ class BackupDriver {
         spool_(context.runtime, context.storage, &job),
         collector_(context, job, spool_),
         uploads_(context, job, files_, spare_files_, urgent_files_, objects_),
-        planner_(context, job, collector_, uploads_, files_, urgent_files_) {}
+        planner_(context, job, collector_, uploads_, files_, urgent_files_,
+                 std::bind_front(&BackupDriver::is_file_stored, this)) {}
 
   Task<> run();
   // The destructor would stall the shard.
@@ -85,6 +87,7 @@ class BackupDriver {
   Task<Result<>> review_pins();
   Task<Result<>> list_stored_files(std::stop_token stop);
   Task<Result<bool>> check_stored_files();
+  Task<bool> is_file_stored(storage::FileInfo file, std::stop_token stop);
   Task<Result<>> verify_reused_files();
   Task<Result<>> check_late_captures();
   Task<Result<BackupSummary>> summarize_captures() const;
@@ -565,6 +568,15 @@ Task<Result<bool>> BackupDriver::check_stored_files() {
     CO_RETURN_IF_ERROR(co_await verify_reused_files());
   }
   co_return is_stored;
+}
+
+Task<bool> BackupDriver::is_file_stored(storage::FileInfo file, std::stop_token stop) {
+  if (!objects_.is_loaded()) {
+    co_return false;
+  }
+  const auto state = co_await get_stored_file_state(*store_, file, objects_.get_generation(file.id),
+                                                    job_.get_record().status.start_time, stop);
+  co_return state == StoredFileState::intact;
 }
 
 Task<Result<std::optional<FileId>>> BackupDriver::find_missing_file(const Capture& capture) const {

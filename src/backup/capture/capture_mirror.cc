@@ -1,6 +1,7 @@
 #include "backup/capture/capture_mirror.h"
 
 #include "backup/objects/file_object.h"
+#include "runtime/stop_scope.h"
 
 namespace tabletdb::backup {
 
@@ -10,6 +11,8 @@ constexpr std::size_t mirrored_rack_count = 3;
 constexpr std::size_t max_mirror_count = 256;
 constexpr std::size_t max_mirror_count_for_each_shard = 8;
 constexpr Duration mirror_retry_delay = 2s;
+constexpr Duration stored_file_check_timeout = 2s;
+constexpr std::size_t stored_file_check_concurrency = 8;
 constexpr Duration stranded_poll_interval = 250ms;
 // A shard with stranded files is likely to have more after its next move.
 constexpr Duration shard_watch_duration = 10s;
@@ -192,22 +195,41 @@ Task<Result<bool>> CaptureMirror::create_mirror(const StrandedRange& range) {
   });
   std::ranges::stable_sort(plans, {}, &MirrorPlan::cost);
   for (const MirrorPlan& plan : plans) {
-    const auto fetch_part = [&](const auto& part) -> Task<Result<>> {
-      for (const ShardKey& source : list_sources(range, part.first)) {
-        CO_RETURN_IF_ERROR(co_await request_pins(range, part.second, source, pinned_files));
+    bool is_complete = true;
+    for (const auto& [index, files] : plan.parts) {
+      if (is_complete) {
+        CO_ASSIGN_OR_RETURN(is_complete, co_await fetch_files(range, index, files, pinned_files));
       }
-      if (!list_unpinned_files(part.second, pinned_files).empty()) {
-        co_return make_error(ErrorCode::unavailable, "files were not fetched");
-      }
-      co_return {};
-    };
-    if (co_await for_each_concurrently(plan.parts, 1, fetch_part)) {
+    }
+    if (is_complete) {
       co_return list_unpinned_files(captures.front().files, pinned_files).empty();
     }
-    CO_RETURN_IF_ERROR(check_stop(tasks_.get_stop_token()));
   }
   co_return make_error(ErrorCode::unavailable, "node {} could complete none of {} mirrors",
                        context_.get_node_name(range.target.first), plans.size());
+}
+
+Task<Result<bool>> CaptureMirror::fetch_files(const StrandedRange& range, std::size_t capture_index,
+                                              const std::vector<storage::FileInfo>& files,
+                                              std::set<FileId>& pinned_files) {
+  for (const ShardKey& source : list_sources(range, capture_index)) {
+    CO_RETURN_IF_ERROR(co_await request_pins(range, files, source, pinned_files));
+  }
+  // A dropped file is deleted after its upload. The index learns that late, and of a spare file never.
+  const std::vector<storage::FileInfo> missing_files = list_unpinned_files(files, pinned_files);
+  const StopScope scope(context_.runtime.executor, tasks_.get_stop_token(),
+                        context_.get_time() + stored_file_check_timeout);
+  const auto check_file = [&](const storage::FileInfo& file) -> Task<Result<>> {
+    const bool is_stored = co_await is_file_stored_(file, scope.get_token());
+    if (!is_stored) {
+      co_return make_error(ErrorCode::not_found, "file {} is not stored", file.id);
+    }
+    pinned_files.insert(file.id);
+    co_return {};
+  };
+  const Result<> result =
+      co_await for_each_concurrently(missing_files, stored_file_check_concurrency, check_file);
+  co_return result.has_value();
 }
 
 // The pins can have followed a move of that replica, and the mirror of any other rack can have the files.

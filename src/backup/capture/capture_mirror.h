@@ -19,12 +19,16 @@ namespace tabletdb::backup {
 
 class CaptureMirror {
  public:
+  // Asks the store for the object of a file. Returns false after an error.
+  using StoredFileCheck = std::function<Task<bool>(storage::FileInfo, std::stop_token)>;
+
   CaptureMirror(BackupContext& context, RunningJob& job, const CaptureCollector& collector,
-                const FileIndex& files)
+                const FileIndex& files, StoredFileCheck is_file_stored)
       : context_(context),
         job_(job),
         collector_(collector),
         files_(files),
+        is_file_stored_(std::move(is_file_stored)),
         tasks_(context.runtime.executor, SchedulingClass::flush) {}
   Task<> close() { return tasks_.close(); }
 
@@ -60,6 +64,10 @@ class CaptureMirror {
   Task<> run_mirror(StrandedRange range);
   // Returns true if the mirror has the whole capture of the holder's rack.
   Task<Result<bool>> create_mirror(const StrandedRange& range);
+  // Returns false unless each of `files`, which are of the capture with that index, is then stored or pinned
+  // on the target. Adds those to `pinned_files`. Fails if the target does.
+  Task<Result<bool>> fetch_files(const StrandedRange& range, std::size_t capture_index,
+                                 const std::vector<storage::FileInfo>& files, std::set<FileId>& pinned_files);
   // The shards that may have files of the capture with that index, the likeliest first.
   [[nodiscard]] std::vector<ShardKey> list_sources(const StrandedRange& range,
                                                    std::size_t capture_index) const;
@@ -74,6 +82,7 @@ class CaptureMirror {
   RunningJob& job_;
   const CaptureCollector& collector_;
   const FileIndex& files_;
+  StoredFileCheck is_file_stored_;
   std::set<ShardKey> watched_shards_;
   std::map<std::pair<ShardKey, RangeKey>, TimePoint> retry_times_;  // `no_deadline` while a mirror runs.
   std::map<ShardKey, std::size_t> mirror_counts_;                   // Of the running ones, by holder.

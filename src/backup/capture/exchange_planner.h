@@ -13,13 +13,14 @@ class ExchangePlanner {
   using Exchanges = std::vector<CaptureExchange>;
 
   ExchangePlanner(BackupContext& context, RunningJob& job, const CaptureCollector& collector,
-                  UploadMonitor& uploads, const FileIndex& files, FileIndex& urgent_files)
+                  UploadMonitor& uploads, const FileIndex& files, FileIndex& urgent_files,
+                  CaptureMirror::StoredFileCheck is_file_stored)
       : context_(context),
         collector_(collector),
         uploads_(uploads),
         files_(files),
         urgent_files_(urgent_files),
-        mirror_(context, job, collector, files),
+        mirror_(context, job, collector, files, std::move(is_file_stored)),
         replacement_time_(context.get_time()) {
     uploads.set_stranded_shard_handler(std::bind_front(&CaptureMirror::watch_shard, &mirror_));
   }
