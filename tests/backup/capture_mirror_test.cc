@@ -183,6 +183,29 @@ TEST_P(CaptureMirrors, NeedNoFileThatWasUploadedAndDeleted) {
   finish_backup();
 }
 
+// The spare capture that replaces a released one is released too.
+TEST_P(CaptureMirrors, SurviveAChangeOfTheLeaderDuringTheReplacement) {
+  start_backup(/*is_repaired=*/true);
+  move_from_slow_node(1);
+  move_from_slow_node(2);
+  cluster.get_simulation().run_for(20s);
+  remove_link_limits();
+  cluster.hold_everywhere("backup.pending_manifest_written");
+  cluster.set_upload_rate(0);
+  while (true) {
+    const std::size_t leader_index = cluster.run_until_held("backup.pending_manifest_written");
+    if (cluster.count_hits("backup.captures_lost") > 0) {
+      cluster.restart_node(leader_index);
+      break;
+    }
+    cluster.release_everywhere("backup.pending_manifest_written");
+    cluster.get_simulation().run_for(1ms);
+    cluster.hold_everywhere("backup.pending_manifest_written");
+  }
+  cluster.release_everywhere("backup.pending_manifest_written");
+  finish_backup();
+}
+
 TEST_P(CaptureMirrors, WaitForNoListingOfTheStore) {
   start_backup(/*is_repaired=*/true);
   cluster.set_store_down(true);

@@ -402,14 +402,19 @@ Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate i
   co_return counts;
 }
 
-// `slot_counts` are those from before the loss.
+// `slot_counts` are those from before the loss. The lost capture becomes the spare one, so that the stored
+// list keeps it: if its replacement is lost too, a new leader may have to derive it.
 void CaptureCollector::replace_by_spare(std::size_t table_index, const Capture& lost,
                                         const SlotCounts& slot_counts) {
   CaptureSet& captures = capture_sets_[table_index];
   for (const Capture* found : spare_captures_[table_index].find_overlapping(lost.range)) {
-    if (const Capture spare = *found; spare.basis == lost.basis && !has_slot_counts(captures, slot_counts)) {
+    if (const Capture spare = *found; spare.basis == lost.basis && !has_slot_counts(captures, slot_counts) &&
+                                      !lost_captures_[table_index].is_covered(spare.range, spare.slot)) {
       spare_captures_[table_index].remove_capture(spare);
       captures.add_capture(spare);
+      if (can_derive_capture(lost, spare)) {
+        spare_captures_[table_index].add_capture(lost);
+      }
     }
   }
 }
