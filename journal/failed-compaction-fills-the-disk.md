@@ -16,3 +16,4 @@ The same held for the output and the replaced inputs of a cancelled job. For tha
 The next user of the reserve now waits for those deletions, which it needed anyway. A deletion that fails gives up its part, so that it cannot block the reserve.
 
 **Test.** `DiskSpace.TheOutputOfAFailedCompactionIsNotRetainedWhileItIsDeleted` holds the deletion.
+The test on real processes did not fail in 24 runs of the earlier server. With a further writer at intervals of 2 ms, it failed in 7 of 12 runs before the fix, and in none of 12 after it.
