@@ -24,7 +24,7 @@ A destination is skipped once its oldest unanswered call is 500 ms old, and at 1
 | A priority for the writes that the quorum needs | Not built. The others would still have to be dropped, and they share the socket |
 | A threshold relative to the least round trip | Not built. So a replica whose every call takes over 125 ms, beside faster ones, stays partly skipped after one long stall |
 
-**Cost.** The slow node misses two to four times as many writes, which it catches up later. Until then they have two copies. A recovered replica gets reads again after up to about 10 s.
+**Cost.** The slow node misses up to five times as many writes, which it catches up later. Until then they have two copies. A recovered replica gets reads again after up to about 10 s.
 
 ## Measurements
 
