@@ -202,7 +202,8 @@ Task<Result<bool>> CaptureMirror::create_mirror(const StrandedRange& range) {
       }
     }
     if (is_complete) {
-      co_return list_unpinned_files(captures.front().files, pinned_files).empty();
+      const bool has_own_capture = list_unpinned_files(captures.front().files, pinned_files).empty();
+      co_return has_own_capture;
     }
   }
   co_return make_error(ErrorCode::unavailable, "node {} could complete none of {} mirrors",
