@@ -36,7 +36,8 @@ const ReplicaLoad* find_earlier_load(const ShardReport& earlier, const ReplicaLo
   return nullptr;
 }
 
-ShardRates compute_rates(const ShardReport& earlier, const ShardReport& later, double earlier_growth) {
+ShardRates compute_rates(const ShardReport& earlier, const ShardReport& later,
+                         const ShardRates* earlier_rates) {
   const double seconds = std::chrono::duration<double>(later.request_time - earlier.request_time).count();
   ShardRates rates{earlier.request_time};
   std::vector<ReplicaRate> replicas;
@@ -52,6 +53,10 @@ ShardRates compute_rates(const ShardReport& earlier, const ShardReport& later, d
       rates.has_omitted_requests |= replica.request_count > 0;
     }
   }
+  const double earlier_rate = (earlier_rates != nullptr ? *earlier_rates : rates).requests_per_second;
+  rates.min_requests_per_second = std::min(earlier_rate, rates.requests_per_second);
+  rates.max_requests_per_second = std::max(earlier_rate, rates.requests_per_second);
+  const double earlier_growth = earlier_rates != nullptr ? earlier_rates->growth_bytes_per_second : 0;
   rates.growth_bytes_per_second = std::lerp(earlier_growth, growth, growth_smoothing_factor);
   rates.busiest_replicas.resize(std::min(replicas.size(), max_listed_replica_count));
   std::ranges::partial_sort_copy(replicas, rates.busiest_replicas, std::greater(),
@@ -86,8 +91,8 @@ void ShardStatus::add_report(std::shared_ptr<const ShardReport> new_report) {
   if (!window_start_report) {
     window_start_report = report;
   } else if (report->request_time - window_start_report->request_time >= request_window) {
-    rates = std::make_shared<ShardRates>(compute_rates(*std::exchange(window_start_report, report), *report,
-                                                       rates ? rates->growth_bytes_per_second : 0));
+    rates = std::make_shared<ShardRates>(
+        compute_rates(*std::exchange(window_start_report, report), *report, rates.get()));
   }
 }
 

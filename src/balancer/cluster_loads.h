@@ -33,6 +33,10 @@ struct ShardRates {
   double growth_bytes_per_second = 0;         // Smoothed over several windows.
   std::vector<ReplicaRate> busiest_replicas;  // The busiest first. Includes every busy one.
   bool has_omitted_requests = false;
+  // Of this window and the one before. The windows of two shards end at different times, so only these can be
+  // compared while the load of the cluster changes.
+  double min_requests_per_second = 0;
+  double max_requests_per_second = 0;
 };
 
 struct ShardStatus {

@@ -26,7 +26,9 @@ class RequestPlanner {
     const double min_rate = std::max(overload_requests_per_second, overload_ratio_to_mean * collect_rates());
     while (!shards_.empty() && shards_.rbegin()->first > min_rate) {
       auto [rate, source] = shards_.extract(std::prev(shards_.end())).value();
-      for (const ReplicaRate& replica : model_.get_shard(source).status->rates->busiest_replicas) {
+      const ShardRates& rates = *model_.get_shard(source).status->rates;
+      rate = std::min(rate, rates.min_requests_per_second);
+      for (const ReplicaRate& replica : rates.busiest_replicas) {
         if (rate > min_rate && replica.requests_per_second >= min_moved_request_fraction * rate &&
             move_replica(source, rate, replica)) {
           rate -= replica.requests_per_second;
@@ -52,10 +54,10 @@ class RequestPlanner {
         --shard_count;
         continue;
       }
-      total_rate += rates.requests_per_second;
+      total_rate += rates.max_requests_per_second;
       if (!node.is_sending && !node.is_receiving && !node.has_unfinished_replica &&
           draft_.input.history.get_last_move_time(node.record->id) < rates.start_time) {
-        shards_.emplace(rates.requests_per_second, key);
+        shards_.emplace(rates.max_requests_per_second, key);
       }
     }
     return total_rate / static_cast<double>(std::max(shard_count, 1UZ));

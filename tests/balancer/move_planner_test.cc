@@ -245,6 +245,36 @@ TEST(RequestPlanner, SplitsOfEvenlyLoadedTabletsCauseNoMoves) {
   EXPECT_EQ(run_request_windows(cluster, 1), move_count);
 }
 
+TEST(RequestPlanner, TheStartAndTheEndOfAnEvenLoadCauseNoMoves) {
+  PlannedCluster cluster(1);
+  cluster.should_check_load_order = false;
+  const std::vector<NodeId> nodes = cluster.add_nodes(6);
+  cluster.add_table(3, 64, 0.001);
+  // The request windows of three nodes begin half a window later.
+  for (const NodeId node : nodes | std::views::take(3)) {
+    cluster.failure_times[node] = cluster.now;
+  }
+  cluster.poll_loads();
+  cluster.failure_times.clear();
+  cluster.now += request_window / 2;
+  ASSERT_TRUE(cluster.run_until_converged());
+  const std::size_t move_count = cluster.statistics.move_count;
+  // Each change comes at another time within the windows.
+  for (int period = 0; period < 20; ++period) {
+    const std::uint64_t requests_per_second = period % 2 == 0 ? 0 : 300;
+    for (int second = 0; second < 41; ++second) {
+      cluster.now += 1s;
+      for (const auto& tablet : cluster.list_tablets()) {
+        cluster.request_counts[{tablet->table, tablet->range}] += requests_per_second;
+      }
+      cluster.poll_loads();
+      cluster.run_planner();
+      cluster.commit_moves(1);
+    }
+  }
+  EXPECT_EQ(cluster.statistics.move_count, move_count);
+}
+
 TEST_P(ScaleOutTest, HotTabletsSpreadOverTheNewNodes) {
   cluster.should_check_load_order = false;
   const std::vector<NodeId> new_nodes = cluster.add_nodes(2);
