@@ -221,6 +221,8 @@ Neither gains much alone. In another trial the waiting responses alone cut the s
 
 Whole runs of `backfill`, with every row read back, exist only for an earlier variant with 1 MiB: a goodput of 0.53 and 0.47, against 0.47 and 0.42 for `b12bf5ae`, without a failed live request. The machine was noisy.
 That variant raised the live p99 before the shedding from about 9 to 12-16 ms, which is why the value is 384 KiB. **The final value has only the paired trials,** and none beside scans, where 1 MiB gained nothing.
+Two later pairs of whole runs shared their cores with other work, and measured peaks from 29,000 to 81,000, so they show no difference: 0.45 and 0.54 with the final value, and 0.62 and 0.41 with `b12bf5ae`.
+Every row was read back. The second run of `b12bf5ae` failed 30,926 live requests, and the other three none.
 
 The search for expired waiters took 1.0 to 1.3% of the samples, with 4,000 waiters every 20 ms. It now runs only when the earliest deadline has passed.
 
