@@ -70,7 +70,10 @@ TEST_F(Promotion, DoesNotDependOnTheClockOfTheStandby) {
 TEST_F(Promotion, DoesNotReuseTheEvidenceOfAnEarlierPromotion) {
   start_standby();
   set_store_read_only(true);  // So the primary is not fenced.
-  EXPECT_EQ(promote().state, StandbyState::promoted);
+  const StandbyRecord record = promote();
+  EXPECT_EQ(record.state, StandbyState::promoted);
+  EXPECT_THAT(record.message, testing::StartsWith("the old primary is not fenced"));
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
   set_store_read_only(false);
   run_statements(second, {"DROP KEYSPACE test_rf3"});
   second.expect_complete(require(try_start_standby()).id);
