@@ -28,11 +28,4 @@ On real processes, a client that resumed when the request appeared got 451 more 
 **What cannot be fixed.** A stopped primary starts without the store. Its disks, its etcd and its failing requests are the same whether or not a standby was promoted meanwhile, and if none was, it must serve, because a backup never takes the database down.
 It is fenced when it reaches the store, and an expected failure shows the case. A standby with read access sends nothing, so there `promote` can only require an idle primary, and says that it has set no fence.
 
-## What an independent check of the fence found
-
-| Id | How it showed | Fix | Test in `Promotion` |
-|---|---|---|---|
-| CF1 | A primary that started again acknowledged `TRUNCATE` for 2 s, and without etcd never marked its reads | The CQL server asks its shard's own fence too, and not only the cluster record | `FencesAStoppedPrimaryBeforeItsFirstWrite`, `FencesAPrimaryThatHasLostItsEtcd` |
-| CF2 | Role statements were acknowledged | See above | |
-| CF3 | `--force` did not say that it sets no fence, nor did a failover whose request nobody would read | Both say it | `ByForceSaysThatItHasSetNoFence`, `FencesALostPrimaryThatReturns` |
-| CF4 | A full S3 store failed the promotion, and a restore into the fenced cluster waited without end | Any failure of the request for 20 s counts as no write access. A fenced cluster refuses restores | `FencesThePrimaryUntil*`, and `FenceRequest.*` |
+An independent check found four gaps: [a restarted primary](restarted-primary-takes-schema-changes.md), [roles](fenced-primary-takes-role-changes.md), [the report](promotion-hides-missing-fence.md) and [two failures](fence-fails-promotion-and-restore.md).
