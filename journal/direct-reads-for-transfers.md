@@ -49,7 +49,7 @@ The rest is flat: no function of the server has over 2%.
 
 ## Gain
 
-Alternately, on a machine with a load average of 40, without a read-back, which takes three times as long as the rest of a run. No request failed.
+Alternately, on a machine with a load average of 40, without a read-back. No request failed.
 
 | | Before | Direct reads | And change 2 |
 |---|---|---|---|
@@ -62,9 +62,12 @@ Alternately, on a machine with a load average of 40, without a read-back, which 
 "The transfer alone" is `--shard-mib 1024 --replicas-per-core 117 --load-fraction 0.1 --no-splits`, which moves 4,400 files. So each change shows at the node that it is for, and the second is within the noise of `dense` itself.
 In a quieter hour, single runs of `dense` took 4.56 times the floor before, 4.32 and 3.97 with direct reads, and 3.34 with both.
 
-The cost is up to 8 MiB of buffers on each source shard, outside its memory budget.
+The cost is up to 8 MiB of buffers on each source shard, outside its memory budget. A later run of `dense`, beside a full CI run, read back all 211 million rows.
+
+With large files, `relief --nodes 3 --added-nodes 1 --shard-mib 1024` took 1.13 times the floor on the shared disk. With `--disk cloud` it took 1.24 and 1.32 before, and 1.20 and 1.85 after; in that last run the new node waited
+for its own disk. Two more pairs, on an overloaded machine, took 6.6 and 3.0 before, and 5.5 and 8.9 after. **So the cost on a slow volume is not established.**
 
 ## What stands in the way
 
 **The target of 2 is missed.** The new node still spends 430 µs on a file, of which the kernel's create, write, sync and rename are about 280. That is 3.8 s for `dense`, on a core of which clients and splits
-take over a third, so nothing below about 2.7 times the floor is possible with one inode for each SSTable. The source's core is full too, because its clients use any spare time for smaller batches.
+take over a third, which bounds this design at about 2.7 times the floor. The source's core is full too, because its clients use any spare time for smaller batches.

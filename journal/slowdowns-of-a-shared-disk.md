@@ -44,5 +44,5 @@ The probes of a throttle last up to 4 s each. The next step is to tell those two
 
 ## The demo
 
-The rise of its p99 was not measured again. Its moves have no link to limit them, so they run at the speed of the disk and the cores that all eight nodes share
-([scale-out-speed](scale-out-speed.md) has the latency of a log's sync beside such a copy).
+One run each of `--scale small`, on seven CPUs of a busy machine. The write p99 went from 11 ms to 97 in the worst second on the shared disk, and from 1.1 to 22 on tmpfs. So it rises without any disk too.
+The likely cause is that no link limits the moves, so they fill the cores that all eight nodes share, and the CPU throttle starts only at 50 ms. That was not profiled, and nothing was changed.
