@@ -15,4 +15,17 @@ the run queue with up to 2,000 requests. The longer a write took, the smaller wa
 
 **Tests.** `Overload.BackfillOnAVerySlowCoreFailsNoOtherClient`, with its limits unchanged, and `RequestQueueTest.AClientIsProtectedUntilItsRequestsHaveEnded`. Both fail without the fix.
 
-**What remains.** The first write still waits for the requests that the backfill started while it was alone. On a core that needs over 5 s for 2,000 writes, which is a hundredth of the usual speed, that write can time out.
+## The first write
+
+**Found by** CI, after other changes had altered the schedule. The first write had passed narrowly, at 4.4 s, and now failed at 5.4 s: the reader had started 2,000 requests in a few steps, before their client could get low priority, and a pass through the run queue took so long that the node lost the cluster time.
+
+| Tried | Result |
+|---|---|
+| A started request takes its client's priority again when it first runs | It still failed, at 3.9 s |
+| The reader yields when its time slice ends, or every 32 to 128 frames | 0.3 to 2.2 s. But on a faster core the backfill then never has a backlog, keeps its priority, and `BackfillThatSaturatesTheCpuDelaysAnotherClientLittle` fails |
+| Every 256 frames | 3.4 to 4.0 s, which is too near the timeout |
+| **After 64 frames of one buffer, and after twice as many whenever that pass took under 50 ms** | 1.1 to 1.4 s |
+
+On a usual core a connection's limit soon exceeds its buffer, so its reader stops yielding.
+
+**What remains.** On such a slow core, a backfill on one connection is paced, but gets no low priority, so the other client's writes take ten times as long as alone. Many connections can still start 2,000 requests together.

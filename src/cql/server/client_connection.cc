@@ -40,6 +40,31 @@ constexpr Duration idle_input_timeout = 400ms;
 constexpr Duration login_timeout = 60s;
 constexpr std::size_t max_anonymous_frame_bytes = 4 * kibibyte;
 
+// The requests of a whole buffer start before their client can get low priority, and on a slow core they
+// would fill the run queue for seconds. So the reader yields after a number of frames, which follows the
+// duration of that pass through the run queue.
+class BurstLimit {
+ public:
+  void end_burst() { frame_count_ = 0; }
+  // Returns true if the burst has reached the limit.
+  [[nodiscard]] bool add_frame() { return ++frame_count_ >= max_frame_count_; }
+
+  Task<> wait_for_pass(const Clock& clock) {
+    const TimePoint start_time = clock.get_time();
+    co_await yield();
+    const bool is_slow = clock.get_time() - start_time > max_pass_duration;
+    max_frame_count_ = is_slow ? std::max(max_frame_count_ / 2, min_frame_count) : 2 * max_frame_count_;
+    end_burst();
+  }
+
+ private:
+  static constexpr std::size_t min_frame_count = 64;
+  static constexpr Duration max_pass_duration = 50ms;
+
+  std::size_t frame_count_ = 0;
+  std::size_t max_frame_count_ = min_frame_count;  // At most twice the frames of a buffer.
+};
+
 // What a request is charged while it is in flight. The body of an oversized frame is discarded as it arrives.
 std::size_t get_memory_bytes(const FrameHeader& header, BytesView body_prefix) {
   if (std::cmp_greater(header.body_bytes, max_frame_body_bytes)) {
@@ -149,6 +174,7 @@ Task<> ClientConnection::run_reader() {
 }
 
 Task<Result<>> ClientConnection::read_frames() {
+  BurstLimit burst_limit;
   while (true) {
     const std::optional<FrameHeader> header = decode_frame_header(unread_);
     if (const CqlResult<> validity = header ? validate_frame_header(*header) : CqlResult<>(); !validity) {
@@ -159,6 +185,7 @@ Task<Result<>> ClientConnection::read_frames() {
     const bool is_large = frame_header_bytes + body_bytes > std::min(buffer_.size(), max_read_buffer_bytes);
     if (unread_.size() < frame_header_bytes + (is_large ? compression_prefix_bytes : body_bytes)) {
       CO_RETURN_IF_ERROR(co_await fill_buffer());
+      burst_limit.end_burst();
       continue;
     }
     const std::size_t memory_bytes =
@@ -193,6 +220,9 @@ Task<Result<>> ClientConnection::read_frames() {
       submit_request(*header, Bytes(body), *std::move(permit));
     }
     unread_.remove_prefix(frame_header_bytes + body_bytes);
+    if (burst_limit.add_frame()) {
+      co_await burst_limit.wait_for_pass(shard_.services.runtime.executor);
+    }
   }
 }
 
