@@ -25,18 +25,16 @@ B1-B65 were found at `1a7fe88`, and O1-O97 were known then. The ids with other l
 
 | State | Ids |
 |---|---|
-| Fixed | B1-B3, B6-B8, B11-B16, B18-B22, B24-B30, B32-B56, B58-B63; O1, O8, O9, O13, O14, O29, O57, O63, O71; O7 by reading, without a test; C1-C6; H5-H9; OP1-OP7; CT1-CT4; CB1-CB5, CB7, CB8; CL1-CL3; CP1, CP2, CP4-CP7; CR1, CR3-CR5; CS2; CX1, CX3. CS1 by undoing the fix of O33 |
-| Partly fixed; the entry says what remains | B4, B5 (CP3), B9, B10, B17, B23, B31, B57, B64; O3, O4 (CB9), O6, O12, O16, O25, O40, O50, O52, O83; H1-H4; CB6; CR2 (the acknowledgements of a read repair); CX4 (`now()`) |
-| Open, with an expected failure from this work | O26 (its fix breaks the released start command), O33 (its fix was undone), O34, O70 (O89) |
-| Open, and not attempted | B65; O2, O5, O10, O11, O15, O17-O24, O27, O28, O30-O32, O35-O39, O41-O49, O51, O53-O56, O58-O62, O64-O69, O72-O82, O84-O88, O90-O97 |
+| Fixed | B1-B3, B6-B8, B11-B22, B24-B56, B58-B63; O1, O8, O9, O13, O14, O29, O57, O63, O67, O70 (O89), O71, O93; O7 by reading, without a test; C1-C6; H5-H9; OP1-OP7; CT1-CT4; CB1-CB5, CB7, CB8; CL1-CL3; CP1, CP2, CP4-CP7; CR1-CR5; CS2-CS5; CX1, CX3, CX4; CB9; CF1-CF3; SP1. CS1 by undoing the fix of O33 |
+| Partly fixed; the entry says what remains | B4, B5 (CP3), B9, B10, B23, B57, B64, B65; O3, O4, O6, O12, O16, O25, O40, O50, O52, O62, O64, O65, O83; H1-H4; CB6; CF4 |
+| Open, with an expected failure from this work | O26 (its fix breaks the released start command), O33 (its fix was undone), O34 |
+| Open, and measured again | O60, O61, O66, O69 |
+| Open, and not attempted | O2, O5, O10, O11, O15, O17-O24, O27, O28, O30-O32, O35-O39, O41-O49, O51, O53-O56, O58, O59, O68, O72-O82, O84-O88, O90-O92, O94-O97 |
 
-These finds of the last checks are open. Each repeated on real processes, and none has a test yet.
+These finds are open. Each showed on real processes, and none has a test yet.
 
 | Id | What happens | Cause, and next step |
 |---|---|---|
-| CS3 | A superuser whose password was changed on both clusters survives its drop on the standby | The hash is the only sign of a copy. Record the origin of a copied role |
-| CS4 | One checkpoint is deleted. `backup verify` passes, and `restore --time latest` has 0 of 200 rows | `find_verified_part` takes a missing checkpoint for a recorded gap |
-| CS5 | A standby's node is stopped during writes of 8 MB, and lacks them after `wait` | `import_large_write` reports no backlog for the voters that it skips |
 | CX2 | A writer whose clock is 0.2 s fast starves the conditional writes of its cell | A cost of B12's fix; the manual states it |
 
 ### Missing checks
@@ -144,7 +142,6 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Cost of [whole writes](whole-writes.md) | With one replica down, a read times out if another lacks over 4 MiB of the partition while it is damaged or in the last round of a move |
 | ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
 | K75, K76, K96 | Reproduced; no fix was built |
-| Fair admission on a very slow core | In the simulator, with 400 us for each step, a backfill of 20,000 writes makes another client's writes time out. The test, `BackfillThatSaturatesTheCpu...`, never passed and was removed by "Fix the two uncalibrated tests of CPU overload". The cause was not examined; the concurrency limit has fixed floors |
 | K131's first write | Its test passes since the restart checks and the metadata quorum were merged. Nothing was built for it and the reason was not examined, so the known issue stays |
 | U5, U7, K87 | Partly fixed. Writes [still failed](#isolation) in one run at 80% of the peak; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
 | Damage while RF 2 is being lowered | The file is not replaced. No test |
