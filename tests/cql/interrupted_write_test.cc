@@ -9,8 +9,8 @@ class InterruptedWrite : public Server,
                          public testing::WithParamInterface<std::tuple<std::string, std::string>> {
  protected:
   void set_responses_blocked(bool is_blocked) {
-    for (const std::size_t node : {1, 2}) {
-      simulation.set_link_blocked(cluster.get_host(node), cluster.get_host(0), is_blocked);
+    for (const std::size_t node : {0, 1}) {
+      simulation.set_link_blocked(cluster.get_host(node), cluster.get_host(2), is_blocked);
     }
   }
 
@@ -19,35 +19,37 @@ class InterruptedWrite : public Server,
   }
 };
 
-// Node 0 coordinates the write, and gets no response from the other replicas.
+// Node 2 coordinates the write, and gets no response from the other replicas. It is not the leader, which
+// can complete the drop itself, and then has the proof of dropped_writes.h that acknowledges the write.
 TEST_P(InterruptedWrite, IsNeitherRepeatedNorRefusedAfterItWasRead) {
   const auto& [write, removal] = GetParam();
   const bool is_counter = write.contains("+ 1");
   run_statement(fmt::format("CREATE TABLE k.w (p int PRIMARY KEY, v {})", is_counter ? "counter" : "bigint"));
   run_statement("BEGIN BATCH DELETE FROM k.t WHERE p = 0 DELETE FROM k.t WHERE p = 2 APPLY BATCH");
-  SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
+  SimulatedClient writer(cluster, 2);
+  SyncPoints& points = cluster.get_shard(2).runtime.sync_points;
   const bool is_transaction = is_counter || write.contains(" IF ");
   if (is_transaction || write.starts_with("BEGIN BATCH")) {
     points.hold(is_transaction ? "coordinator.paxos.before_proposal" : "batch.logged");
-    client.send_query(write);
+    writer.send_query(write);
     simulation.run_for(50ms);
     set_responses_blocked(true);
     points.release_all();
   } else {
     set_responses_blocked(true);
-    client.send_query(write);
+    writer.send_query(write);
   }
   simulation.run_for(50ms);
   ASSERT_THAT(count_rows(), SucceedsWithSuffix(serialize_integer<std::int64_t>(1)));
 
   ASSERT_THAT(SimulatedClient(cluster, 1).run_query(removal), SucceedsWithSuffix(""));
+  simulation.reset_connections(cluster.get_host(0));
   simulation.reset_connections(cluster.get_host(1));
-  simulation.reset_connections(cluster.get_host(2));
   set_responses_blocked(false);
   if (write.starts_with("BEGIN BATCH") && removal.starts_with("TRUNCATE")) {
-    EXPECT_THAT(client.receive_response(), SucceedsWithSuffix(""));
+    EXPECT_THAT(writer.receive_response(), SucceedsWithSuffix(""));
   } else {
-    EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::write_timeout, ""));
+    EXPECT_THAT(writer.receive_response(), FailsWithCql(CqlErrorCode::write_timeout, ""));
   }
   if (removal.starts_with("TRUNCATE")) {
     simulation.run_for(30s);
