@@ -85,6 +85,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Replica groups, and a schedule for the planner](replica-groups.md)
 - [The control thread, and the first plan at 1,000 nodes](control-thread.md)
 - [Planning rebuilds, merges and rack repairs](planning-rebuilds-and-merges.md)
+- [The CPU time of moving small files](direct-reads-for-transfers.md)
 
 ### Metadata and recovery
 
@@ -144,6 +145,8 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Restore by adopting files](restore-by-adoption.md)
 - [Restore: space and selection](backup-selective-restore.md)
 - [Restore: progress without a progress record](restore-progress.md)
+- [Backup: mirrors that fetch almost nothing](backup-mirrors.md)
+- [The old primary took writes after a switchover (O4, CB9)](fence-of-the-old-primary.md)
 
 ### Operations
 
@@ -191,6 +194,15 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [The reference scale-out on `positions` rows](proof-on-positions.md)
 - [Tablets of their real size](tablet-sizes.md)
 - [What broke between 8 and 1,000 nodes](large-clusters.md)
+- [The cost of the bug fixes after release 1a7fe88](cost-of-the-bug-fixes.md)
+- [Performance figures of earlier commits](earlier-performance-figures.md)
+- [The tail of the full-size scale-out](full-size-tail.md)
+- [80 to 240 nodes on one machine](limits-of-many-nodes.md)
+- [The scale-outs after the work on the tail, beside the releases](scale-outs-beside-releases.md)
+- [The long tail of a scale-out, on one machine](slow-nodes-model.md)
+- [A short slowdown of the disk delays relief for longer](slowdowns-of-a-shared-disk.md)
+- [Thirty minutes at 80% of the peak (O69)](soak-near-the-peak.md)
+- [The least packets that a write needs](write-packets.md)
 
 ### Checks
 
@@ -262,6 +274,8 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [A merge gave one half the lifetime horizon of the other](merge-takes-lifetime-horizon.md)
 - [A proposal that was finished twice outlived the deletion of its row (B7)](renewed-proposal-revives-row.md)
 - [After an upgrade, a write passed under a deletion that the earlier release had purged (CP1)](upgrade-admits-write-under-purged-deletion.md)
+- [A read counted the response of an ended process (CR2, the reads)](read-counts-ended-process.md)
+- [Requests timed out beside two slow nodes](timeouts-beside-slow-nodes.md)
 
 ### Schema and role statements
 
@@ -357,6 +371,12 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [A slow leader kept moved files for over five minutes (B53, O63)](slow-leader-keeps-moved-files.md)
 - [A stalled disk on a new node filled the healthy ones (B55)](stalled-disk-keeps-moves.md)
 - [The dashboard's forecast took moves for growth (B64)](forecast-counts-moves.md)
+- [A node that is short of CPU time deleted 20 files a second](deletions-on-slow-cpu.md)
+- [The output of a failed compaction counted as data that stays](failed-compaction-fills-the-disk.md)
+- [The start and the end of a load moved thousands of replicas](load-change-causes-moves.md)
+- [Moves from a node that is short of CPU time](moves-from-slow-cpu.md)
+- [A busy leader without CPU time never resigned](slow-leader-stays.md)
+- [Unfinished files counted twice](unfinished-files-counted-twice.md)
 
 ### Rolled-back, lost and damaged disks
 
@@ -547,6 +567,18 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [H3: a stopped node and a later crash were a false gap](hole-of-a-stopped-node.md)
 - [Gaps in the purge of nanoseconds (CP2, CP3, CP5, CP6)](nanosecond-purge-gaps.md)
 - [CB8: a replayed raise of the floor made a table unreadable](raised-floor-on-a-standby.md)
+- [A backup failed although a stopped node still had its pins](backup-fails-for-paused-spare.md)
+- [A dropped superuser survived on a standby (CS3)](copied-role-outlives-its-drop.md)
+- [The fence failed a promotion, and stalled a restore (CF4)](fence-fails-promotion-and-restore.md)
+- [A fenced primary acknowledged changes of roles (CF2)](fenced-primary-takes-role-changes.md)
+- [A standby's replica missed a write that was replayed as a file (CS5)](imported-write-has-no-backlog.md)
+- [A change of the leader failed a backup after mirrors (SP1)](leader-change-loses-mirrored-capture.md)
+- [The leader's file lists delayed its relief](leader-keeps-file-lists.md)
+- [One lost checkpoint made every later time unrestorable (CS4)](lost-checkpoint.md)
+- [A slow shard spent its time on visits of its pins](pin-visits-on-slow-cpu.md)
+- [A promotion did not say that it had set no fence (CF3)](promotion-hides-missing-fence.md)
+- [The release of an uploaded file waited behind other uploads (O64)](release-behind-uploads.md)
+- [A fenced primary took schema changes after its start (CF1)](restarted-primary-takes-schema-changes.md)
 
 ### Overload and memory
 
@@ -575,6 +607,8 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [On a very slow core, a backfill fails another client (O70, O89)](backfill-on-slow-core.md)
 - [The reads of transactions reserved no memory (the rest of B57)](transaction-reads-reserved-no-memory.md)
 - [Reads at ALL made reads at QUORUM wait or time out](slow-reads-look-like-stalled-tablet.md)
+- [A semaphore admitted one waiter in each pass through the run queue](semaphore-convoy.md)
+- [The CPU throttle held moves back on a slow network](throttle-on-a-slow-network.md)
 
 ### Commands
 
@@ -602,3 +636,5 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [A renamed local cluster started empty, and a copy controlled the original (N28, L9)](renamed-local-cluster.md)
 - [The simulator took a returned file for an undeleted one](returned-file-in-deletion-check.md)
 - [A Python test crashed after it had passed](driver-thread-outlives-interpreter.md)
+- [A fill cache that did not fit failed every later run](full-fill-cache-fails-later-runs.md)
+- [A test expected a timeout for a write that may be acknowledged](interrupted-write-test.md)

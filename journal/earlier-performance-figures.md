@@ -102,7 +102,7 @@ No request failed, and every row was read back.
 | Write p99 at that load, ms | 2.1 (2.0-2.3) | 4 |
 
 On three nodes every coordinator has a replica, so routing matters little. On 6 nodes of 4 shards, commit `e0bed7f` reached 35,700 (32,700-44,400) writes/s for each core with routing, and 28,300 (26,800-33,400) without.
-[Separate machines](../docs/reference/scale-out.md#higher-write-rates) have their own peak. The [journal](write-batching.md) has the profiles, and the figures of 24 nodes and of the Java driver.
+[Separate machines](proof-on-positions.md#higher-write-rates) have their own peak. The [journal](write-batching.md) has the profiles, and the figures of 24 nodes and of the Java driver.
 
 **Size a cluster by its sustained peak.** With 5% reads, the peak after a minute was about two thirds of that on empty tables, since reads then merge files and compactions run.
 

@@ -6,13 +6,15 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 
 ## Most urgent
 
-- **At full size, 197 requests failed at 900,000 writes/s, and relief took 16 times the floor** (1.6 for the median node). The leader keeps 3.3 points until the backup ends, and machines that lose half of their CPU time move, split and free their files
-  minutes late. At 2 million writes/s the machines' tunnels are saturated ([proof-on-positions](proof-on-positions.md#what-stands-in-the-way)).
+- **At full size, clients that saturate the machines starve the scale-out,** and requests fail: at 1.3 million writes/s, but not at 900,000 ([full-size-tail](full-size-tail.md), which also has smaller finds and one violation of P6's order).
+- On a node with a twelfth of its CPU time, relief takes 1.6 to 2.5 times the floor, files are freed after up to 35 s, and splits wait for it ([slow-nodes-model](slow-nodes-model.md)). Time that a hypervisor takes is not detected.
+  Beside three such nodes, the worst second's p99 is 30 to 100 times the steady one. `busy` with a fault has a growing backlog, without a test ([timeouts-beside-slow-nodes](timeouts-beside-slow-nodes.md)).
 - A restore's downloads are bounded, but still leave a queue of 5 to 14 ms on the link ([link-budget](link-budget.md)).
-- **Priorities cost goodput:** 0.45 beside a backfill and 0.68 beside scans. The 30-minute run at 80% of the sustained peak has not run, nor have the reproduction scripts of load since the last changes of the queue ([fair-admission](fair-admission.md)).
+- **Priorities cost goodput:** 0.52 beside a backfill, where the ceiling is about 0.75 ([fair-admission](fair-admission.md)). No `soak` has lasted 30 minutes, and it takes its peak too early ([soak-near-the-peak](soak-near-the-peak.md)).
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
-- On one machine, relief misses 1.10 times the floor. The variants with faults, the shared disk and a backup need new runs, because the last series failed ([relief-timeline](relief-timeline.md#5fd2969)).
-- The `dense` variant takes 5.6 times the floor, bound by the CPU ([many-files](many-files.md#where-dense-spends-its-cores)).
+- On one machine, relief misses 1.10 times the floor ([scale-outs-beside-releases](scale-outs-beside-releases.md)). After a slow second of a shared disk, the disk scheduler keeps its low limit for seconds. The rise of the demo's p99 was not profiled.
+- An idle node uses 7 to 11% of a core in a large cluster, so 240 do not fit one machine ([limits-of-many-nodes](limits-of-many-nodes.md)).
+- The `dense` variant takes 3.9 times the floor. Each file costs the new node 430 µs, which allows about 2.7 ([direct-reads-for-transfers](direct-reads-for-transfers.md)). The buffers of direct reads, up to 8 MiB for each shard, are outside its budget.
 - Not built: a budget for the outbound link.
 - A standby must be restored again after a gap, and does not get new roles ([replay-and-standby](replay-and-standby.md#what-remains)).
 - The short fault run lacks its 40 runs under ASan. A whole run of CI took 41 minutes on 26 cores, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
@@ -25,8 +27,8 @@ B1-B65 were found at `1a7fe88`, and O1-O97 were known then. The ids with other l
 
 | State | Ids |
 |---|---|
-| Fixed | B1-B3, B6-B8, B11-B22, B24-B56, B58-B63; O1, O8, O9, O13, O14, O29, O57, O63, O67, O70 (O89), O71, O93; O7 by reading, without a test; C1-C6; H5-H9; OP1-OP7; CT1-CT4; CB1-CB5, CB7, CB8; CL1-CL3; CP1, CP2, CP4-CP7; CR1-CR5; CS2-CS5; CX1, CX3, CX4; CB9; CF1-CF3; SP1. CS1 by undoing the fix of O33 |
-| Partly fixed; the entry says what remains | B4, B5 (CP3), B9, B10, B23, B57, B64, B65; O3, O4, O6, O12, O16, O25, O40, O50, O52, O62, O64, O65, O83; H1-H4; CB6; CF4 |
+| Fixed | B1-B3, B6-B8, B11-B22, B24-B56, B58-B63; O1, O8, O9, O13, O14, O29, O57, O63, O67, O70 (O89), O71, O93; O7 by reading, without a test; C1-C6; H5-H9; OP1-OP7; CT1-CT4; CB1-CB5, CB7, CB8; CL1-CL3; CP1, CP2, CP4-CP7; CR1-CR5; CS2-CS5; CX1, CX3, CX4; CB9; CF1-CF4; SP1. CS1 by undoing the fix of O33 |
+| Partly fixed; the entry says what remains | B4, B5 (CP3), B9, B10, B23, B57, B64, B65; O3, O4, O6, O12, O16, O25, O40, O50, O52, O62, O64, O65, O83; H1-H4; CB6 |
 | Open, with an expected failure from this work | O26 (its fix breaks the released start command), O33 (its fix was undone), O34 |
 | Open, and measured again | O60, O61, O66, O69 |
 | Open, and not attempted | O2, O5, O10, O11, O15, O17-O24, O27, O28, O30-O32, O35-O39, O41-O49, O51, O53-O56, O58, O59, O68, O72-O82, O84-O88, O90-O92, O94-O97 |
@@ -49,12 +51,17 @@ These finds are open. Each showed on real processes, and none has a test yet.
 - No tester has checked the fixes of B7, B8, H4, O6, CB4-CB9, CP1-CP7, CR1, CR3-CR5, CS2, CX1, CX3 and CX4.
 - These tests were not seen to fail: those of B35, O9, CT1, CT2, CT4, CR1, CR3-CR5 and B49's second part, `WriteBesideTruncate.*`, `Promotion.DoesNotTakeRepairsForClients`, and the last form of two in `StalledRequests`.
 - Most scripts passed once or twice after their fix, not three times; those of B42 and B63 were not run. New tests on processes for the standby ran once, not 20 times. `held_commits_fail_all_reads` failed once in three runs, on an overloaded machine.
-- Not measured: the rate of conditional writes, the latency that [exact cuts](exact-cut.md) add, the TTL steady state, and any throughput. One script with mixed versions applied 33 conditional writes instead of about 500, on an overloaded machine.
+- [The fixes up to `b12bf5ae`](cost-of-the-bug-fixes.md) cost nothing beyond a noise of 10%. One script with mixed versions applied 33 conditional writes instead of about 500, on an overloaded machine.
+- Of the speed changes, only the throttle and the direct reads have three alternating runs of their own; most others have single runs, or were timed together. The tests of the direct reads were not seen to fail.
+- No tester has checked the fixes of CF1-CF4 and SP1, nor the commits after `113f3b88`. Semaphores, direct reads, batched deletions and the skipping of slow replicas were only read, and exercised by other runs.
+- Uncached latest-position reads reach 5,500 for each CPU-second, also at `1a7fe88`, where an older commit had 18,500 on another machine.
 - The simulator's check of P6's release compares counts of pins, where their keys would be exact. `Transfer.FillsTheLinkDespiteDelayThatItDoesNotCause` once gave 1.16 against its limit of 1.15.
 - `Paxos.WriteIsOrderedAfterADeletionFromTheFuture` required B12's behaviour, and was replaced. `PaxosAfterFutureWrite.*` has a timeout of 1 minute instead of 5 s, because the write now waits for a cell that is 30 s ahead.
 
 ### New leads
 
+- Mirrors may delay the freeing of space: after a split, two nodes of a rack could mirror to each other; any adoption of pins refuses all of a node's pending releases; and "could complete none of 0 mirrors" was logged after a compaction.
+- If both copies of the newest checkpoint are damaged and the primary restarts, the watermark stalls without a base backup. A write that a fence refused with `WriteTimeout` can appear after a crash, outside a new continuous backup.
 - After a loss of etcd during a standby's first restore, `promote` may succeed without tables. `restore --time` at RF 2 may wait for ever after a node's removal.
 - While a restore retries an object that gets 503, a backup to that location stays `transferring`; once for over 90 s.
 - Once in 72 restores, just after a restart of all nodes, a batch was missing that had been acknowledged 3 ms earlier by the host's clock.

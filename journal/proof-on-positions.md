@@ -3,7 +3,7 @@
 **Questions that one machine cannot answer.** Do the relief and the latency of the scale model hold with separate disks, separate networks and several shards, when the disks hold small rows in 90 time windows?
 Do 60 nodes carry 2 million writes/s through a scale-out, with a power loss and a slow disk? Does a node of 60 sustain what a node of 3 does?
 
-The [manual](../docs/reference/scale-out.md) has the setup and the results. All runs are single ones, on shared virtual machines.
+The [manual](../docs/reference/scale-out.md) has the setup; this run had 38 load machines, the faster half of 76, and nodes that lost a mean of 17% of their CPU time. All runs are single ones, on shared virtual machines.
 
 ## The fill
 
@@ -97,3 +97,41 @@ The 197 failures were timeouts between 30 and 260 s after the start, so after th
 The likely cause is a tablet with two such replicas; that was not traced.
 
 A node of 60 reaches 27% of a node of 3. On three nodes, writes share packets and log syncs, and the cores are the limit. On 60, the tunnels are. One connection for each pair of nodes was not built.
+
+## The figures of that run
+
+The manual had these for `e524a8d`, until [the next run](full-size-tail.md).
+
+| Figure | Measured | Limit | Target |
+|---|---|---|---|
+| P1: missing rows of the load | 0 of 311,646,343 | 0 | |
+| P1: missing rows of the fill | 0 of 8.63 billion. The reads of another 0.3% were refused or timed out | 0 | |
+| P2: stale reads | 0 of 16,402,829 | 0 | |
+| P3: node aborts | 0 | 0 | |
+| P4: longest wait on a compaction | 0.61 s | 60 s | 0.25 s: missed |
+| P5: longest time from a move's commit until its space is free | 216 s | 300 s | 2 s: missed |
+| P6: the same from the end of a held file's upload | 3.2 s | | 1 s: missed |
+| Failed requests | **197** of 330 million | 0: violated | |
+| Restored rows missing | 0 of 8,663,206,128 | 0 | |
+| Expired rows returned | 0 of 999,100 | 0 | |
+| Disk use when the backup starts; peak | 87%; 92% | 98% | |
+| Moves; splits | 5,454; 380 | | |
+| Time to relief, and times the floor of 24.2 s | 394 s, 16 | | 1.25: missed |
+| The same for half of the nodes; for 90%; for all but the leader | 1.6; 2.4; 8.8 | | |
+| Write p99 of a load machine's median second, before; during | 289; 470 ms | | 2 times: met |
+| The same for the worst second of any | 2.3; 5.7 s | | 2 times: missed |
+| Read p99 of the median second | 258; 411 ms | | 2 times: met |
+| Peak memory of a node | 3,688 MiB | | |
+| Restore of 203 GiB onto 80 nodes, without capped links | 152 s | | |
+
+The leader stayed 3.3 points above its level until the backup ended. The next three nodes lost 51 to 60% of their CPU time. The load ran for the first 285 s of the scale-out.
+
+With 9 and then 12 nodes at 137,000 writes/s and the same faults, no request failed and relief took 1.36 times the floor (commit `8ee85a9`, without a read-back).
+
+### Higher write rates
+
+| Run | Result |
+|---|---|
+| Peak of 60 empty nodes, with 48 load machines, for 20 s | 2.3 million writes/s, or 39,000 for each node, without a failure |
+| Peak of 3 empty nodes, three runs of 20 s | 143,000 (143,000-159,000) for each node. A node of 60 reaches 27% of that, against a target of 70% |
+| The scale-out at 2 million writes/s, with 76 load machines | The tunnels were saturated before it began. 3.8% of the requests failed, and disks reached 97%. The moves and the backup ended after the load was stopped. No read was stale, and none of 484 million acknowledged rows was missing |
